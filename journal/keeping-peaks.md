@@ -33,4 +33,12 @@ That is the usual job of a server whose homes are named one by one. In the model
 - It raises no alarm, but it overrides the policy without a word, and the store keeps all that has changed in months.
 - A host's records may take 32 MiB. At 37 KiB each that is under 900 snapshots, so an hourly job would have its backups refused after about five weeks. That is a projection from the last row.
 
-So it would trade the first few files of a slow decline for all later backups, and wasn't built. What would close it is to keep only the one path of a peak's snapshot, which costs just what that path has lost. That needs a snapshot that is made of parts of others, and so a new format. Until then, `--keep-within 90d` gives the exact promise to whoever has the room.
+So it would trade the first few files of a slow decline for all later backups, and wasn't built. Even 32 [filled a host's room](bugs/kept-peaks-fill-hosts-records.md), so they now give way to its backups. Either way, a loss says when its own peak is gone.
+
+| Another way to close it | Why not |
+|---|---|
+| Keep the lists of paths and peaks in the snapshot's chunks | The records would shrink, but the 434 snapshots above would still keep all their data |
+| Let a snapshot with nearly as much stand for the peak | Paths that each fall further than that, on different nights, still need one snapshot each |
+| Keep only the one path of a peak's snapshot | It isn't shown to fill the store, and is untried. It keeps up to three old versions of every path that wavers, in a snapshot that is made of parts of others. Marking, mirrors, erasure and restores would all have to learn that format |
+
+`--keep-within 90d` gives the exact promise to whoever has the room.

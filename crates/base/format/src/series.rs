@@ -214,6 +214,8 @@ impl std::fmt::Display for Loss {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { had, has, .. } = self;
         let path = cairn_core::escape(self.unmounted.as_ref().unwrap_or(&self.path));
+        let more =
+            if self.expired_peak.is_some() { ", and its fullest snapshot is no longer kept" } else { "" };
         match self.unmounted {
             Some(_) => write!(f, "{path} is no longer mounted"),
             None if *had == Self::UNNAMED => f.write_str("more paths have lost data than can be listed"),
@@ -223,6 +225,7 @@ impl std::fmt::Display for Loss {
                 "{path} has fallen from {} files and {} bytes to {} and {}",
                 had.files, had.bytes, has.files, has.bytes
             ),
-        }
+        }?;
+        f.write_str(more)
     }
 }

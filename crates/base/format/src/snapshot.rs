@@ -34,8 +34,10 @@ const SEALED_VERSION: u8 = 5;
 const MAX_SEALED_BYTES: [u64; 2] = [256 << 10, 2 << 20];
 /// A job's label, or a run's reason, once encrypted.
 pub const MAX_NOTE_BYTES: usize = 512;
-/// Above the 6 MiB that Linux allows a command line, even if all of its paths were relative ones.
+/// The most that a backup lets its record expand to. Every release reads that much.
 const MAX_EXPANDED_BYTES: u64 = 64 << 20;
+/// Backups up to 0.7.0 checked only the compressed size. This is 125,000 paths of the greatest length, each of which is there twice.
+const MAX_READ_BYTES: u64 = 1 << 30;
 
 /// What only the host and the admin may know of a snapshot. This is a stored type: add to [`Private`] instead.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -224,6 +226,10 @@ fn decrypt(key: Key, clear: &[u8], encrypted: &[u8]) -> Option<Vec<u8>> {
     Some(secret)
 }
 
+fn expanded_bytes(compressed: &[u8]) -> Option<u64> {
+    zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten()
+}
+
 /// A snapshot as nodes see it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Numbered)]
 pub struct SnapshotRecord {
@@ -305,6 +311,20 @@ impl SnapshotRecord {
         Ok(())
     }
 
+    /// Refuses a new record that a node or a reader would, were it `spare_bytes` longer.
+    pub fn check_readable(&self, keys: &HostKeys, spare_bytes: u64) -> Result<()> {
+        Self::check_size(self.version(), self.sealed.len() as u64 + spare_bytes)?;
+        let (is_compressed, plain) = self.decrypted(keys)?;
+        let len = if is_compressed { expanded_bytes(&plain) } else { Some(0) };
+        ensure!(
+            len.is_some_and(|len| len + spare_bytes <= MAX_EXPANDED_BYTES),
+            Invalid,
+            "the paths take over {} MiB; back up a parent folder",
+            MAX_EXPANDED_BYTES >> 20
+        );
+        Ok(())
+    }
+
     /// The version of `sealed`, which is also the level that its writer needed.
     pub fn version(&self) -> u8 {
         self.sealed.strip_prefix(MARK).and_then(|rest| rest.first().copied()).unwrap_or(1)
@@ -350,16 +370,12 @@ impl SnapshotRecord {
 
     /// The second part is `None` for a record of level 1.
     pub fn open_all(&self, keys: &HostKeys) -> Result<(Details, Option<Private>)> {
-        let refusal = || error!(Denied, "snapshot {} doesn't decrypt with this credential's key", self.id());
-        let (public, encrypted) = self.split()?;
-        let clear = self.clear(&self.sealed[..self.sealed.len() - encrypted.len()]);
-        let plain = decrypt(keys.host.derive("snapshot", &[]), &clear, encrypted).ok_or_else(refusal)?;
-        if public.is_none() {
+        let (is_compressed, plain) = self.decrypted(keys)?;
+        if !is_compressed {
             return Ok((envelope::decode(&plain, RECORD.name)?, None));
         }
-        let len = zstd::zstd_safe::get_frame_content_size(&plain).ok().flatten();
-        let expanded = len
-            .filter(|&len| len <= MAX_EXPANDED_BYTES)
+        let expanded = expanded_bytes(&plain)
+            .filter(|&len| len <= MAX_READ_BYTES)
             .and_then(|len| zstd::bulk::decompress(&plain, len as usize).ok())
             .ok_or_else(|| error!(Corrupt, "the record of snapshot {} doesn't decompress", self.id()))?;
         let (details, private, surroundings, contents): (_, _, &[u8], _) = match self.version() {
@@ -371,6 +387,15 @@ impl SnapshotRecord {
             _ => return numbered::decode(&expanded, RECORD.name).map(|(details, all)| (details, Some(all))),
         };
         Ok((details, Some(Private { contents, surroundings: Surroundings::decode(surroundings), ..private })))
+    }
+
+    /// Also says whether the bytes are compressed, as they are from version 2.
+    fn decrypted(&self, keys: &HostKeys) -> Result<(bool, Vec<u8>)> {
+        let refusal = || error!(Denied, "snapshot {} doesn't decrypt with this credential's key", self.id());
+        let (public, encrypted) = self.split()?;
+        let clear = self.clear(&self.sealed[..self.sealed.len() - encrypted.len()]);
+        let plain = decrypt(keys.host.derive("snapshot", &[]), &clear, encrypted).ok_or_else(refusal)?;
+        Ok((public.is_some(), plain))
     }
 
     /// The id of its snapshot, which a revision keeps.
@@ -492,6 +517,15 @@ mod tests {
                 assert!(with_byte(&record, at, byte ^ 1).open(&keys("a")).is_err(), "byte {at}");
             }
         }
+    }
+
+    #[test]
+    fn a_record_that_expands_too_far_is_refused_as_new_and_read_if_it_exists() {
+        let (record, mut details) = sample();
+        details.paths = (0..20_000).map(|number| format!("/{number:04000}").into()).collect();
+        let record = record.with_additions(&keys("a"), &details, &Public::default(), &Private::default());
+        assert!(record.check_readable(&keys("a"), 0).unwrap_err().message.contains("over 64 MiB"));
+        assert!(record.open(&keys("a")) == Ok(details));
     }
 
     #[test]

@@ -118,6 +118,9 @@ impl fmt::Display for Notice {
             Self::Flaw { path, problem } => write!(f, "{}: {}", escape_path(path), escape(problem)),
             Self::FlawedFiles(count) => write!(f, "files that were unreadable or changed while read: {count}"),
             Self::LeftOut { path, reason } => write!(f, "{} is left out from now on: {reason}", escape_path(path)),
+            Self::Loss(loss) if loss.expired_peak.is_some() => {
+                write!(f, "{loss}; snapshot {} is the first one since", loss.hold.snapshot)
+            }
             Self::Loss(loss) => write!(f, "{loss}; snapshot {} has what it had", loss.hold.snapshot),
             Self::HasLosses => f.write_str(
                 "this snapshot counts as incomplete; if that is as it should be, back up or run the job with --accept-loss PATH",

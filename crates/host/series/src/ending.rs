@@ -31,8 +31,8 @@ const PEAKS_BYTES: usize = 16 << 20;
 const COVERS_BYTES: usize = LOSSES_BYTES;
 /// The acceptance of any earlier path is forgotten, and is asked for again if an old snapshot comes back.
 const MOST_ACCEPTED: usize = 64;
-/// For what the session adds to a record.
-const SPARE_BYTES: usize = 1 << 10;
+/// For what the pass and the session add to a record, above all the thin images.
+const SPARE_BYTES: u64 = 48 << 10;
 
 impl Job {
     /// `writer` began at `time`, and has saved `details`. `flaws` are the first of its flawed files.
@@ -58,6 +58,9 @@ impl Job {
             loss.had == Loss::UNNAMED
                 && held.is_some_and(|it| survey.makes_up_for(it, as_path(&loss.path), details))
         };
+        if series.level < Level::EIGHTH {
+            losses.iter_mut().for_each(|loss| loss.expired_peak = None);
+        }
         losses.retain(|loss| !is_accepted(&loss.path) && !is_made_up(loss));
         peaks.retain(|peak| !is_accepted(&peak.path) && !given_up.contains(&peak.path));
         let last_sound = survey.unsound.last_sound(|path| is_accepted(path.as_os_str().as_bytes()));
@@ -122,6 +125,7 @@ impl Job {
             last_sound,
             accepted: with_earlier(&accepted, writer, survey),
             lists: self.lists(keys),
+            has_no_credentials: surroundings.has_no_credentials && series.level >= Level::EIGHTH,
             followed: if series.level >= Level::SEVENTH { surroundings.followed } else { Default::default() },
             ..surroundings
         });
@@ -136,8 +140,11 @@ impl Job {
         let blank = SnapshotRecord::seal(keys, WriterId(0), String::new(), Timestamp(0), details);
         let named = BTreeSet::from_iter(&self.paths);
         let fits = |private: &Private| {
-            let record = blank.clone().with_additions(keys, details, public, private);
-            SnapshotRecord::check_size(record.version(), (record.sealed.len() + SPARE_BYTES) as u64).is_ok()
+            blank
+                .clone()
+                .with_additions(keys, details, public, private)
+                .check_readable(keys, SPARE_BYTES)
+                .is_ok()
         };
         while !fits(private) {
             let parts = &mut private.contents.parts;

@@ -169,8 +169,8 @@ impl Job {
         let details = Details { root, paths, tags, files: u64::MAX, bytes: u64::MAX, flawed_files: u64::MAX };
         let record = SnapshotRecord::seal(keys, WriterId(0), String::new(), Timestamp(0), &details);
         let record = record.with_additions(keys, &details, &Public::default(), &self.private(keys));
+        record.check_readable(keys, RECORD_GROWTH_BYTES)?;
         let record_bytes = record.sealed.len() as u64 + RECORD_GROWTH_BYTES;
-        SnapshotRecord::check_size(record.version(), record_bytes)?;
         // The paths' totals are left out where they don't fit.
         let parts = self.paths.len() as u64;
         let record_bytes =

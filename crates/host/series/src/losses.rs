@@ -285,9 +285,13 @@ impl<'a> Judge<'a> {
             }
             let fullest = self.survey.listed.iter().find(|(listed, _)| *listed >= time);
             let hold = Hold { snapshot: fullest.map_or(hold.snapshot, |&(_, id)| id), ..hold };
+            let expired_peak = (fullest.map_or(before.time, |&(listed, _)| listed) > time).then_some(time);
             match losses.iter_mut().find(|loss| loss.path == *path && loss.hold.snapshot == hold.snapshot) {
-                Some(loss) => loss.had = measure.take(loss.had, most),
-                None => losses.push(Loss { had: most, hold, ..night.clone() }),
+                Some(loss) => {
+                    (loss.had, loss.expired_peak) =
+                        (measure.take(loss.had, most), expired_peak.or(loss.expired_peak))
+                }
+                None => losses.push(Loss { had: most, hold, expired_peak, ..night.clone() }),
             }
             judgement.has_declined = true;
         }

@@ -7,10 +7,10 @@ use cairn_core::{HostId, Level, Principal, Result, WriterId, ensure};
 use cairn_format::snapshot::{MAX_NOTE_BYTES, SnapshotRecord};
 use itertools::Itertools;
 
-use super::{Batch, Command, Ledger, Role, Writer};
+use super::{Batch, Command, Ledger, Role, Snapshot, Writer};
 
 /// The records of one host's snapshots. That is 50,000 of a few paths, or 600 of 10,000 paths.
-const MAX_HOST_BYTES: u64 = 32 << 20;
+pub(super) const MAX_HOST_BYTES: u64 = 32 << 20;
 /// What each member adds to that from level 8: a snapshot a day for a year, of 200 guests.
 const MAX_MEMBER_BYTES: u64 = 64 << 20;
 /// Allows a job for each customer of a shared server. Past this, the job that ran longest ago makes room.
@@ -32,6 +32,13 @@ const MAX_BATCH_PACKS: usize = 65_536;
 const MAX_BATCH_SEGMENTS: usize = 1024;
 /// A writer's deltas that await consolidation. This is days of checkpoints.
 const MAX_DELTAS_PER_WRITER: usize = 16_384;
+
+impl Snapshot {
+    /// What it takes of its host's room for records.
+    pub fn bytes_of_record(&self) -> u64 {
+        self.record.sealed.len() as u64 + SNAPSHOT_OVERHEAD_BYTES
+    }
+}
 
 impl Ledger {
     /// Refuses a host's command that would pass a limit. The admin and the nodes have none.
@@ -111,10 +118,18 @@ impl Ledger {
         (MAX_JOBS_PER_MACHINE * (1 + self.counted_members(host))).min(MAX_JOBS_PER_HOST)
     }
 
+    pub(super) fn room_for_records(&self, host: HostId) -> u64 {
+        MAX_HOST_BYTES + MAX_MEMBER_BYTES * self.counted_members(host) as u64
+    }
+
+    /// What the host's records take of their room.
+    pub fn bytes_of_records(&self, host: HostId) -> u64 {
+        let (count, sealed_bytes) = self.snapshots.size_of_host(host);
+        sealed_bytes + count as u64 * SNAPSHOT_OVERHEAD_BYTES
+    }
+
     fn check_room(&self, by: Principal, record_bytes: u64, slack: u64) -> Result<()> {
-        let limit = MAX_HOST_BYTES + MAX_MEMBER_BYTES * self.counted_members(by.host()) as u64;
-        let (count, sealed_bytes) = self.snapshots.size_of_host(by.host());
-        let used = sealed_bytes + count as u64 * SNAPSHOT_OVERHEAD_BYTES;
+        let (limit, used) = (self.room_for_records(by.host()), self.bytes_of_records(by.host()));
         ensure!(
             used + record_bytes <= limit + slack,
             Invalid,

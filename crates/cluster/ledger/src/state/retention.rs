@@ -131,12 +131,23 @@ pub struct Retention {
     /// These may yet turn out to be damaged.
     #[n(8)]
     pub unverified: BTreeSet<SnapshotId>,
+    /// The hosts whose members give their records more room than usual.
+    #[n(9)]
+    pub larger_rooms: BTreeMap<HostId, u64>,
+    /// How often snapshots expire, if that has a schedule.
+    #[n(10)]
+    pub expires_every: Option<Duration>,
 }
 
 impl Retention {
     /// The same rules for every series.
     pub fn of(fleet: Rules) -> Self {
         Self { fleet, ..Self::default() }
+    }
+
+    /// What the host's records may take before its backups are refused.
+    pub fn room_for_records(&self, host: HostId) -> u64 {
+        self.larger_rooms.get(&host).copied().unwrap_or(super::limits::MAX_HOST_BYTES)
     }
 
     /// The narrowest rules count, and those alone.
@@ -192,6 +203,7 @@ impl Ledger {
         let fleet = stored.get(&Scope::Fleet).cloned().unwrap_or_default();
         let mut retention = Retention::of(fleet.with_counts_of(&self.settings().policy));
         (retention.holds, retention.daily_floor) = (self.holds().clone(), self.keeping.daily_floor());
+        retention.expires_every = self.settings().policy.collect_every;
         retention.unverified = self.snapshots.unverified().map(|snapshot| snapshot.id).collect();
         let open = || self.writers().filter(|writer| writer.closed.is_none());
         let running = BTreeSet::from_iter(open().filter_map(|writer| writer.series()));
@@ -200,6 +212,8 @@ impl Ledger {
         let own = parents.filter(|((_, source), parent)| parent.record.source == *source);
         retention.parents = own.map(|(_, parent)| parent.id).collect();
         for host in self.hosts.iter().map(|host| host.id).chain([HostId(0)]) {
+            let room = self.room_for_records(host);
+            retention.larger_rooms.extend((room > super::limits::MAX_HOST_BYTES).then_some((host, room)));
             // A run that fails before it knows its paths may be noted under another series than its own. It has been tried,
             // also if its failure is dismissed.
             let is_stray = |&(source, job): &(SourceId, &Job)| {

@@ -5,6 +5,7 @@
 //! A snapshot whose series is in doubt changes no other snapshot's fate. Expiry keeps the first snapshot of each of the
 //! last days, whatever the rules say.
 
+mod crowding;
 mod floor;
 mod holds;
 mod places;
@@ -63,9 +64,14 @@ pub async fn expired(ledger: &LedgerClient, replica: &Replica, retention: Retent
     }
     let judge_all = move || {
         let snapshots = state.snapshots();
-        let verdicts = snapshots.all_series().flat_map(|(host, source)| {
-            let series =
-                snapshots.series(host, source).map(|it| (it.clone(), snapshots.wholeness_as_listed(&it)));
+        let is_crowded =
+            |host| crowding::is_crowded(state.bytes_of_records(host), retention.room_for_records(host));
+        let all = Vec::from_iter(snapshots.all_series());
+        let hosts = all.chunk_by(|one, next| one.0 == next.0);
+        let together = hosts.flat_map(|own| own.chunks(if is_crowded(own[0].0) { own.len() } else { 1 }));
+        let verdicts = together.flat_map(|series| {
+            let series = series.iter().flat_map(|&(host, source)| snapshots.series(host, source));
+            let series = series.map(|it| (it.clone(), snapshots.wholeness_as_listed(&it)));
             plan(&retention, series.collect(), now)
         });
         verdicts.filter(|verdict| verdict.reasons.is_empty()).collect()
@@ -94,15 +100,33 @@ pub fn plan(
     mut snapshots: Vec<(Snapshot, Wholeness)>,
     now: Timestamp,
 ) -> Vec<Verdict> {
-    let history_of = |snapshot: &Snapshot| (snapshot.host, snapshot.record.source);
     snapshots.sort_by_key(|(snapshot, _)| history_of(snapshot));
+    let of_host = |own: &[(Snapshot, Wholeness)]| {
+        crowding::with_peaks_that_fit(retention, own, now, |most| plan_with_peaks(retention, own, now, most))
+    };
+    snapshots.chunk_by(|(a, _), (b, _)| a.host == b.host).flat_map(of_host).collect()
+}
+
+fn history_of(snapshot: &Snapshot) -> (cairn_core::HostId, cairn_core::SourceId) {
+    (snapshot.host, snapshot.record.source)
+}
+
+/// `snapshots` come by series, each of which keeps `most_peaks` at most.
+fn plan_with_peaks(
+    retention: &Retention,
+    snapshots: &[(Snapshot, Wholeness)],
+    now: Timestamp,
+    most_peaks: usize,
+) -> Vec<Verdict> {
     let mut verdicts = Vec::with_capacity(snapshots.len());
     for history in snapshots.chunk_by(|(a, _), (b, _)| history_of(a) == history_of(b)) {
         let mut history = history.to_vec();
         sort_by_age(&mut history, |(snapshot, _)| &snapshot.record);
         let dated = history.iter().map(|(snapshot, wholeness)| {
-            let Public { is_flawed, emptied_paths, comparison, expires_nothing: doubt, job, place, .. } =
-                snapshot.public();
+            let Public {
+                is_flawed, emptied_paths, mut comparison, expires_nothing: doubt, job, place, ..
+            } = snapshot.public();
+            comparison.iter_mut().for_each(|it| it.declines.truncate(most_peaks));
             // A record of level 1 doesn't say what it lacks, but its size shows.
             let emptied_paths =
                 emptied_paths.max(u32::from(snapshot.record.version() == 1 && snapshot.bytes == 0));

@@ -161,6 +161,7 @@ impl Shared {
             details,
         )
         .with_additions(&self.keys, details, public, private);
+        snapshot.check_readable(&self.keys, 0)?;
         let encoded = Bytes::from(snapshot.encode());
         let put_record =
             self.objects.put(ObjectKind::SnapshotRecord, encoded.len(), |_| vec![encoded.clone()]);

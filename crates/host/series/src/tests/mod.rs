@@ -3,6 +3,7 @@
 mod choosing;
 mod importing;
 mod inheriting;
+mod listing;
 mod losing;
 mod months;
 mod overlapping;
