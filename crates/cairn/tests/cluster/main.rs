@@ -12,6 +12,7 @@ mod collection;
 mod confinement;
 mod consolidation;
 mod costs;
+mod credentials;
 mod delegation;
 mod dev;
 mod disks;

@@ -42,6 +42,7 @@ use parking_lot::Mutex;
 
 use crate::{
     run::{Request, sources_of_changes},
+    source::KeysBefore,
     tidying::Tidying,
     time_limit::TimeLimit,
 };
@@ -161,6 +162,11 @@ impl<'a> Reading<'a> {
         if let Some((files, (_, private))) = source.as_files().zip(record.as_ref()) {
             *files.thin_images.lock() =
                 Recorded { images: private.thin_images.clone(), may_lack_some: !private.has_all_thin_images };
+            let earlier = private.surroundings.as_ref();
+            *files.keys_before.lock() = Some(KeysBefore {
+                has_no_credentials: earlier.is_some_and(|it| it.has_no_credentials),
+                gaps: earlier.and_then(|it| Some(it.coverage.as_ref()?.gaps.iter().cloned().collect())),
+            });
         }
         // Only images can build on layers, and they can build on nothing else.
         let has_images = record.as_ref().is_some_and(|(_, private)| !private.disks.is_empty());

@@ -142,7 +142,7 @@ impl fmt::Display for LeftOut {
             }
             Self::Mirror => "it holds a mirror, which is saved only if this folder itself is named",
             Self::Key => {
-                "it holds keys of Cairn's, with which a reader of the snapshot could act as this machine"
+                "it holds keys of Cairn's, which any reader of the snapshot could use; keep a copy elsewhere if you need one"
             }
         })
     }

@@ -17,6 +17,7 @@ use cairn_format::{
 };
 use cairn_ledger::{Host, Hosts, Operator};
 use cairn_net::{Authority, Identity, TcpNetwork};
+use cairn_source::credentials::{ClusterCredentials, SETTINGS};
 use serde::{Deserialize, Serialize};
 
 pub use crate::delegated::Enroller;
@@ -187,6 +188,20 @@ impl Credential {
             _ => HOST_NOTICE,
         };
         settings_file::render(notice, self)
+    }
+
+    /// Knows the files that are nothing but a credential of this one's cluster. One that an edit has spoilt still has its keys.
+    pub fn of_its_cluster(&self) -> ClusterCredentials {
+        let bare = |pem: &str| pem.split_whitespace().collect::<String>();
+        let authority = bare(&self.identity.authority);
+        ClusterCredentials::new(move |text| {
+            text.parse::<toml::Table>().is_ok_and(|table| {
+                let named = table.get("identity").and_then(|identity| identity.get("authority")?.as_str());
+                table.contains_key("keys")
+                    && table.keys().all(|name| SETTINGS.contains(&&**name))
+                    && named.is_some_and(|named| bare(named) == authority)
+            })
+        })
     }
 
     /// The host that this credential backs up as or restores for, or else the operator.
@@ -515,4 +530,30 @@ fn an_admins_credential_is_not_replaced_even_if_it_does_not_load() -> Result<()>
     }
     fs::write(&file, "name = \"admin\"")?;
     check_is_not_admins(&file)
+}
+
+#[test]
+fn a_credential_of_the_cluster_is_known_by_its_content_and_nothing_else_is() -> Result<()> {
+    let admin = Credential::generate(vec!["node:7440".parse()?]);
+    let (known, text) = (admin.of_its_cluster(), admin.render());
+    let identity =
+        admin.admin()?.authority.issue(Principal::Host { id: cairn_core::HostId(1), credential: 0 });
+    let shortest = Credential::new("a", vec!["a:1".parse()?], Keys::None, identity).render();
+    let bare = shortest.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>().join("\n");
+    for own in [
+        &text,
+        &bare,
+        &text.replace("node:7440", "spoilt"),
+        &format!("\u{feff}{}", text.replace('\n', "\r\n")),
+    ] {
+        assert!(known.include(own.as_bytes()), "{own}");
+    }
+    let others = [
+        Credential::generate(admin.nodes.clone()).render(),
+        format!("notes = 'mine'\n{text}"),
+        format!("{text}\n[notes]\nmine = 1\n"),
+        format!("cat > admin.toml <<END\n{text}END\n"),
+    ];
+    others.iter().for_each(|other| assert!(!known.include(other.as_bytes()), "{other}"));
+    Ok(())
 }

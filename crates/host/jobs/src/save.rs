@@ -157,7 +157,9 @@ impl<'a> Run<'a> {
     pub fn source_of_files(&self, files: &Files, filter: Filter, mut stand_ins: StandIns) -> Result<Source> {
         files.read_from.iter().try_for_each(|(path, folder)| stand_ins.add(path, folder))?;
         stand_ins.date = self.job.options.time;
-        let filter = Filter { own_keys: OwnKeys::at(self.runner.connection.key_files()), ..filter };
+        let connection = self.runner.connection;
+        let own_keys = OwnKeys::at(connection.key_files()).and(connection.credential()?.of_its_cluster());
+        let filter = Filter { own_keys, ..filter };
         Source::files_from(stand_ins, &[&files.paths[..], &self.listed].concat(), filter)
     }
 

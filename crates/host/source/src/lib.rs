@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 pub mod aside;
+pub mod credentials;
 pub mod device;
 pub mod device_writes;
 pub mod filter;

@@ -7,12 +7,13 @@ use std::{
     fs::File,
     io::Read,
     os::{fd::BorrowedFd, unix::ffi::OsStrExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use rustix::fs::{CWD, FileType};
 
 use crate::{
+    credentials::ClusterCredentials,
     inspect::{self, Status},
     mounts::calls::timed,
 };
@@ -23,7 +24,11 @@ const SHORTEST_KEY_FILE: u64 = 48;
 const LONGEST_KEY_FILE: u64 = 32 << 20;
 
 #[derive(Default)]
-pub struct OwnKeys(Vec<KeyFile>);
+pub struct OwnKeys {
+    files: Vec<KeyFile>,
+    /// The walk knows these as it reads them.
+    pub credentials: ClusterCredentials,
+}
 
 struct KeyFile {
     path: PathBuf,
@@ -43,12 +48,21 @@ impl OwnKeys {
             let bytes = telling.and_then(|status| read(CWD, name, true, status.size));
             KeyFile { path, status, bytes }
         };
-        Self(paths.into_iter().map(look).collect())
+        Self { files: paths.into_iter().map(look).collect(), credentials: ClusterCredentials::default() }
+    }
+
+    pub fn and(self, credentials: ClusterCredentials) -> Self {
+        Self { credentials, ..self }
+    }
+
+    /// Whether Cairn itself reads a key from this path.
+    pub fn are_kept_at(&self, path: &Path) -> bool {
+        self.files.iter().any(|key| key.path == path)
     }
 
     pub(crate) fn digest(&self) -> u64 {
         let each = self
-            .0
+            .files
             .iter()
             .map(|key| (key.path.as_os_str().as_bytes(), key.status.map(|it| it.size), &key.bytes));
         crate::trust::volume::hash(Vec::from_iter(each))
@@ -77,7 +91,8 @@ impl OwnKeys {
                 None => own.identity() == status.identity() && own.mtime() == status.mtime(),
             }
         };
-        status.file_type == FileType::RegularFile && self.0.iter().any(|key| is_at(key) || has_bytes_of(key))
+        status.file_type == FileType::RegularFile
+            && self.files.iter().any(|key| is_at(key) || has_bytes_of(key))
     }
 }
 

@@ -132,7 +132,8 @@ impl Databases {
                 flawed.insert(path.as_os_str().as_bytes().to_vec());
             }
             let parts = sqlite::names_of(path.as_os_str().as_bytes()).into_iter().zip(torn);
-            flawed.extend(parts.filter(|(_, is_torn)| *is_torn && outcome != Outcome::Together).map(|it| it.0));
+            flawed
+                .extend(parts.filter(|(_, is_torn)| *is_torn && outcome != Outcome::Together).map(|it| it.0));
         }
         flawed.iter().for_each(|path| report.flaw(OsStr::from_bytes(path).as_ref(), Flaw::ChangedWhileRead));
     }
@@ -160,7 +161,8 @@ impl<'a> Worker<'_, 'a> {
     /// The database that a file belongs to, and which part it is. A snapshot of a volume holds still, so none is looked for there.
     fn database_of<'n>(&self, Found { folder, name, status, .. }: &'n Found) -> Option<(&'n [u8], usize)> {
         let is_named_like_log = sqlite::split(name).1 > 0;
-        if !is_named_like_log && !sqlite::may_be_database(status) || self.stages.trust.origin(status.device).is_some()
+        if !is_named_like_log && !sqlite::may_be_database(status)
+            || self.stages.trust.origin(status.device).is_some()
         {
             return None;
         }
@@ -204,8 +206,15 @@ impl<'a> Worker<'_, 'a> {
         }
     }
 
-    fn settle(&mut self, site: &Site<'_, 'a>, names: &[Vec<u8>], database: Database, saved: Parts) -> Outcome {
-        let has_other_flaw = |part: usize| self.moves.is_flawed(site.folder, &names[part]) && !database.torn[part];
+    fn settle(
+        &mut self,
+        site: &Site<'_, 'a>,
+        names: &[Vec<u8>],
+        database: Database,
+        saved: Parts,
+    ) -> Outcome {
+        let has_other_flaw =
+            |part: usize| self.moves.is_flawed(site.folder, &names[part]) && !database.torn[part];
         let is_no_file = |entry: &Entry| !matches!(entry.kind, Kind::File(_));
         if (0..SHARED_MEMORY).any(has_other_flaw) || saved.iter().flatten().any(is_no_file) {
             return Outcome::Plain;
@@ -219,7 +228,8 @@ impl<'a> Worker<'_, 'a> {
         match &now[0] {
             Now::Absent => return Outcome::Apart,
             Now::File(main)
-                if sqlite::may_be_database(&main.status) || sqlite::is_database(site.directory, &names[0]) => {}
+                if sqlite::may_be_database(&main.status)
+                    || sqlite::is_database(site.directory, &names[0]) => {}
             Now::File(_) | Now::Other => return Outcome::Plain,
         }
         let is_as_saved = |part: usize| match (&now[part], &saved[part]) {
@@ -259,7 +269,9 @@ impl<'a> Worker<'_, 'a> {
         let (name, standing) = (&names[part], site.standing);
         let saves_all = standing.is_wanted && self.scope.marker_in(site.directory, standing).is_none();
         let _subject = self.attend(site.folder, name);
-        if !saves_all && !standing.child(name).is_named() || part > 0 && sqlite::split_in(site.directory, name).1 == 0 {
+        if !saves_all && !standing.child(name).is_named()
+            || part > 0 && sqlite::split_in(site.directory, name).1 == 0
+        {
             return Now::Other;
         }
         match self.scope.see(site, name, Hint::NONE) {
@@ -267,7 +279,9 @@ impl<'a> Worker<'_, 'a> {
                 Now::File(seen)
             }
             Ok(_) => Now::Other,
-            Err(cause) if matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename) => {
+            Err(cause)
+                if matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename) =>
+            {
                 Now::Absent
             }
             Err(cause) => {

@@ -417,8 +417,15 @@ impl<'a> Worker<'_, 'a> {
         let parts = self.moves.databases.names_in(&folder);
         if let Some(Ok(descriptor)) = parts.as_ref().map(|_| folder.descriptor()) {
             let (folder, progress, directory) = (&folder, &progress, descriptor.as_fd());
-            let site =
-                Site { folder, descriptor: &descriptor, directory, standing, progress, was_saved: true, guided: None };
+            let site = Site {
+                folder,
+                descriptor: &descriptor,
+                directory,
+                standing,
+                progress,
+                was_saved: true,
+                guided: None,
+            };
             self.settle_databases(&site, old);
         }
         let (names, is_listed) = parts.map_or((names, is_listed), |parts| (parts, true));
@@ -526,7 +533,7 @@ impl<'a> Worker<'_, 'a> {
             let hint = old.as_ref().map_or(hint, |old| site.hint_for(old, hint));
             let seen = match self.see(site, &name, hint) {
                 Sight::Seen(seen) => seen,
-                Sight::LeftOut => continue,
+                Sight::LeftOut | Sight::Key => continue,
                 Sight::Gone => {
                     self.moves.note_escape(site.folder, &name, hint.inode);
                     continue;
@@ -539,12 +546,6 @@ impl<'a> Worker<'_, 'a> {
                 }
                 Sight::Own => {
                     self.note_left_out(site.folder, &name, old.as_ref().and_then(listing_of), LeftOut::Own);
-                    continue;
-                }
-                Sight::Key => {
-                    if old.is_some() || site.standing.child(&name).is_named() && !site.standing.is_named() {
-                        self.stages.report.observer.left_out(&site.folder.path_of(&name), LeftOut::Key);
-                    }
                     continue;
                 }
                 Sight::MountPoint => {

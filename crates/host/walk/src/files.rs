@@ -27,7 +27,10 @@ use super::{
     worker::Worker,
 };
 use crate::archives;
-use cairn_source::inspect::{self, Status};
+use cairn_source::{
+    credentials::IsCredential,
+    inspect::{self, Status},
+};
 
 const MOST_OPENINGS: u32 = 3;
 
@@ -121,7 +124,8 @@ impl<'a> Worker<'_, 'a> {
             return Some(last);
         }
         let is_torn = matches!(flaw, Some(Flaw::ChangedWhileRead));
-        let may_be_mended = (is_torn || file.has_changed()) && self.note_database_that_changed(found, is_torn);
+        let may_be_mended =
+            (is_torn || file.has_changed()) && self.note_database_that_changed(found, is_torn);
         if let Some(flaw) = flaw {
             if !(is_torn && may_be_mended) {
                 self.flaw(folder, name, flaw);
@@ -141,6 +145,10 @@ impl<'a> Worker<'_, 'a> {
     fn abandon(&self, found: &Found, counted_bytes: u64, cause: io::Error) {
         let Found { folder, name, status, standing, .. } = found;
         self.stages.report.observer.counters().bytes.fetch_sub(counted_bytes, Relaxed);
+        if IsCredential::is(&cause) {
+            self.moves.note_caught(folder, status.stamp.inode);
+            return self.scope.met.note_key(folder.path_of(name));
+        }
         let is_gone = |directory: Arc<OwnedFd>| {
             let now = Status::fresh_at(directory.as_fd(), standing.location(name), standing.follows_symlink);
             matches!(now, Err(Errno::NOENT))
@@ -241,7 +249,12 @@ impl<'a> Worker<'_, 'a> {
 
     /// Reads a file on this thread, adds its size to `bytes`, and counts nothing in the snapshot's totals. `None` if it was torn,
     /// or `must_be_as_found` and isn't.
-    pub fn read_whole(&mut self, found: &Found, must_be_as_found: bool, bytes: &mut u64) -> io::Result<Option<Entry>> {
+    pub fn read_whole(
+        &mut self,
+        found: &Found,
+        must_be_as_found: bool,
+        bytes: &mut u64,
+    ) -> io::Result<Option<Entry>> {
         let Found { folder, name, status, .. } = found;
         let _subject = self.attend(folder, name);
         let file = self.open_as_it_is(found)?;

@@ -134,6 +134,9 @@ impl<'a> Following<'a> {
                 Err("the last backup had other privileges or settings")
             }
             _ if stages.reader.thin_images.may_lack_some() => Err("not all disk images' headers are known"),
+            _ if stages.reader.parent_may_have_credentials() => {
+                Err("the last backup may have saved credentials")
+            }
             None => Err("the cache has no notes of the last backup"),
             Some(memo) if Some(memo.settings) != scope.settings => {
                 Err("the paths, options or program have changed")

@@ -90,6 +90,7 @@ pub fn is_unchanged(stages: &Stages, site: &Site, name: &[u8], seen: &Seen, old:
             && !stages.cutter.must_cut_again(old, access())
             && (status.file_type != FileType::RegularFile
                 || ground.still_has_flags(site.directory, location(name, seen), old)
+                    && !stages.reader.finds_credential(name, status, || open(site, name, seen))
                     && images.follow(stages.reader, (name, status, old), path, || open(site, name, seen)))
     })
 }

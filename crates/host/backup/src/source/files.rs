@@ -13,7 +13,7 @@ use std::{
 
 use cairn_changes::Follower;
 use cairn_content::{
-    report::{Counters, Report},
+    report::{Counters, LeftOut, Report},
     stages::{Setup, Stages},
     thin_images::Recorded,
     totals::Finder,
@@ -60,10 +60,21 @@ pub struct Files {
     followed: BTreeSet<u64>,
     /// The parent's before a pass, and the new snapshot's after it.
     pub thin_images: Mutex<Recorded>,
+    /// What the parent's record says, if there is a parent.
+    pub keys_before: Mutex<Option<KeysBefore>>,
     /// What the next pass follows changes with.
     pub guidance: Mutex<Option<Guidance>>,
     /// Those that the last pass has met.
     pub volumes: Mutex<Vec<(VolumeReport, Option<Follower>)>>,
+}
+
+/// What a parent has left out.
+#[derive(Clone, Default)]
+pub struct KeysBefore {
+    /// See [`Surroundings::has_no_credentials`].
+    pub has_no_credentials: bool,
+    /// `None` if it doesn't list them.
+    pub gaps: Option<BTreeSet<Vec<u8>>>,
 }
 
 /// A named link that goes unrecorded only makes a restore more careful. One above the named paths is recorded twice: with its
@@ -105,7 +116,7 @@ impl Files {
         }
         let ways = Ways::of(&mounts, &selection, &paths, &stand_ins);
         let followed = followed_links(&paths, &filter, &mounts);
-        let (met, bare_mounts, thin_images, guidance, volumes) = Default::default();
+        let (met, bare_mounts, thin_images, keys_before, guidance, volumes) = Default::default();
         let mut files = Self {
             selection,
             filter,
@@ -116,6 +127,7 @@ impl Files {
             bare_mounts,
             followed,
             thin_images,
+            keys_before,
             guidance,
             volumes,
         };
@@ -151,6 +163,8 @@ impl Files {
             ..self.scope()
         };
         stages.reader.thin_images.inherit(&self.thin_images.lock(), stages.parent);
+        let may_have_some = self.keys_before.lock().as_ref().is_some_and(|it| !it.has_no_credentials);
+        stages.reader.keep_out(self.filter.own_keys.credentials.clone(), may_have_some);
         let mut walked = walk::walk(stages, &scope, cores)?;
         *self.volumes.lock() = std::mem::take(&mut walked.volumes);
         survey.differences = std::mem::take(&mut walked.differences);
@@ -170,10 +184,26 @@ impl Files {
             );
             // A rollback leaves these in the places of nested subvolumes.
             self.met.stubs().for_each(|path| survey.add_part(path));
-            self.met.keys().for_each(|path| survey.pass_over(&path));
+            for path in self.met.keys() {
+                if self.is_news(&path) {
+                    stages.report.observer.left_out(&path, LeftOut::Key);
+                }
+                survey.pass_over(&path);
+            }
             super::conclude(&walked, stages, survey)?;
         }
         Ok(walked.root)
+    }
+
+    /// Whether the user should hear that this key is left out. Nobody expects a first backup to have those that Cairn runs with.
+    fn is_news(&self, key: &Path) -> bool {
+        let is_new = match &*self.keys_before.lock() {
+            None => !self.filter.own_keys.are_kept_at(key),
+            Some(KeysBefore { gaps: Some(gaps), .. }) => !gaps.contains(key.as_os_str().as_bytes()),
+            Some(KeysBefore { gaps: None, has_no_credentials }) => !has_no_credentials,
+        };
+        let is_named = |path: &Path| self.ways.paths().any(|named| named == path);
+        is_new || is_named(key) && !key.parent().is_some_and(is_named)
     }
 
     /// Adds up the files' sizes without reading them.
@@ -216,6 +246,7 @@ impl Files {
             coverage: self.met.coverage().filter(|_| !is_import),
             links: links.collect(),
             followed: self.followed.clone(),
+            has_no_credentials: self.filter.own_keys.credentials.are_known(),
             ..found
         }
     }

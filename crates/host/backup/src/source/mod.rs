@@ -2,6 +2,8 @@
 
 mod files;
 
+pub use files::KeysBefore;
+
 use std::{
     io::Read,
     os::unix::ffi::OsStrExt,

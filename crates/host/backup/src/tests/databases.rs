@@ -40,7 +40,8 @@ impl Host {
 
 /// It writes in place, so that no folder changes.
 fn overwrite(path: PathBuf, bytes: &[u8]) {
-    std::os::unix::fs::FileExt::write_all_at(&fs::File::options().write(true).open(path).unwrap(), bytes, 0).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&fs::File::options().write(true).open(path).unwrap(), bytes, 0)
+        .unwrap();
 }
 
 fn checkpoint(folder: &Path, version: u8) {
@@ -139,7 +140,7 @@ fn a_database_that_was_torn_once_is_read_again_and_is_no_flaw() {
 #[test]
 fn a_database_that_never_holds_still_with_its_log_is_named() {
     let mut host = shop();
-    host.on_opening("shop.db-wal", |folder, count| checkpoint(folder, count));
+    host.on_opening("shop.db-wal", checkpoint);
     let outcome = host.back_up();
     assert_eq!(outcome.flaws, ["shop.db: changed while it was read"]);
     assert_eq!(outcome.read.iter().filter(|name| *name == "shop.db").count(), 26);

@@ -5,6 +5,7 @@
 
 mod blocks;
 mod content;
+mod credentials;
 mod fetch;
 mod file;
 mod heads;

@@ -1,13 +1,13 @@
 //! What the Read stage knows for a whole pass, and what it is asked for.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use cairn_format::tree::Extent;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::FileType;
 
-use super::{content::Allowance, fetch::Fetcher, pace::Pace};
+use super::{content::Allowance, credentials::Screen, fetch::Fetcher, pace::Pace};
 use crate::{cut::Cutter, folder::Folder, report::Report, resume::Resumption, thin_images::ThinImages};
 use cairn_source::{trust::Trust, unchanged::Lists};
 
@@ -22,6 +22,7 @@ pub struct Reader<'a> {
     pub(super) cores: usize,
     pub pace: Pace<'a>,
     pub thin_images: ThinImages,
+    pub(super) screen: OnceLock<Screen>,
     pub(super) allowance: LazyLock<Allowance>,
     /// Whether the spot check found a change, for each file with several names that it has read.
     pub(super) checked_links: Mutex<FxHashMap<(u64, u64), bool>>,
@@ -57,6 +58,7 @@ impl<'a> Reader<'a> {
             cores: limits.cores,
             pace,
             thin_images: ThinImages::default(),
+            screen: OnceLock::new(),
             allowance,
             checked_links: Mutex::default(),
         }

@@ -188,7 +188,8 @@ impl<'a> OpenFile<'a> {
     }
 
     pub fn has_changed_by_now(&self) -> bool {
-        status_of(&self.folder, self.content.file.as_fd()).is_ok_and(|now| !now.is_unchanged_since(&self.status))
+        status_of(&self.folder, self.content.file.as_fd())
+            .is_ok_and(|now| !now.is_unchanged_since(&self.status))
     }
 
     /// Has the disk begin on a small file, unless a stopped backup has read it. Its pages go when the result does.
@@ -317,7 +318,11 @@ impl<'a> OpenFile<'a> {
         let stretches = stretches(range, holes, &unread);
         let is_at_start = stretches.first().is_some_and(|first| first.start == 0);
         let cut = |bytes: &mut dyn Read| {
-            let mut head = Head::new(bytes, is_at_start);
+            let start = match is_at_start {
+                true => self.reader.screen_start(&self.content.file, &self.status, bytes)?,
+                false => Vec::new(),
+            };
+            let mut head = Head::new(start.chain(bytes), is_at_start);
             self.cut_around(&mut section, buffer, range.end, holes, &kept, Summed(&mut head, sum))?;
             if is_at_start {
                 self.reader.thin_images.note(|| self.folder.path_of(&self.name), &head.bytes);
