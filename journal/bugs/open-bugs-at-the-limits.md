@@ -17,7 +17,7 @@ These stay without a test.
 
 | Bug | Why |
 |---|---|
-| An undo by 0.6.0, the credential in its snapshots, and a slow node of 0.5.0 | The scripts get no earlier release |
+| A slow node of 0.5.0 | CI doesn't build that release |
 | A large last commit, and many kept locks | Only the full size passes the bound of a message, which takes minutes and gigabytes |
 | A recovery gives up on a starting node | It needs a lost answer. It showed in 4 of 7 runs on 0.7.0, and in none of 3 since, though that code is unchanged |
 | Expiry beside a push | Nothing counts the walk. A tiny backup took the node 43 ms in place of 6 |

@@ -21,6 +21,12 @@ PORTS = itertools.count(7441)
 METRICS = 'metrics = "127.0.0.1:9440"'
 
 
+def release_0_6() -> str:
+    program = os.environ.get("CAIRN_0_6", "")
+    assert os.path.isfile(program), "set CAIRN_0_6 to the program of release 0.6.0"
+    return program
+
+
 def argv(who: str, *words: object) -> list[str]:
     return [BIN, "--config", f"{W}/{who}.toml", "--cache-dir", f"{W}/cache-{who}", *map(str, words)]
 
