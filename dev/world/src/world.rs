@@ -64,8 +64,9 @@ impl World {
                 let log = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false);
                 log.with_timer(VirtualTime(began)).with_test_writer().finish().set_default()
             });
-            let test =
-                async { tokio::time::timeout(TIME_LIMIT, test(world.clone())).await.expect("deadlock") };
+            // A scenario's future is large, and each frame of `block_on` would hold a copy of it on the stack.
+            let test = Box::pin(test(world.clone()));
+            let test = async { tokio::time::timeout(TIME_LIMIT, test).await.expect("deadlock") };
             let outcome = tokio::select! {
                 biased;
                 Some(panic) = panicked.recv() => Err(panic),
