@@ -22,3 +22,5 @@ A node that was only cut off has no reason to look for missing shards, so every 
 
 **Tests.** `a_crashed_backup_whose_packs_have_no_room_for_copies_does_not_keep_the_store_full`, which now also asks that every pack is kept and completed, and
 `a_node_that_has_lost_nothing_rebuilds_its_shard_of_a_pack_that_was_salvaged_without_it`.
+
+**Taken back.** That fix [lost a confirmed backup](salvaged-pack-without-parity-loses-confirmed-backup.md), for the very reason that had first ruled it out. The stall is a known issue again, with the first test as its expected failure.

@@ -125,7 +125,6 @@ impl Store {
             self.env.spawn(self.clone().evacuate_if_failed()),
             self.env.spawn(self.clone().finish_verifying()),
             self.env.spawn(self.clone().watch_for_found_packs()),
-            self.env.spawn(self.clone().watch_for_salvaged_packs()),
         ];
         loop {
             // These start over in each life, since what they have learnt of the disks no longer holds.

@@ -148,7 +148,7 @@ async fn rot_on_a_full_disk(run: &Run, machine: &Machine) {
     restore(run, index).await;
 }
 
-/// P3: the packs enter the index, though they lack a shard and there is no room to copy them.
+/// P3: the packs enter the index, though they lack a shard and at first there is no room to copy them.
 async fn crash_in_a_full_store(run: &Run, members: &[Machine]) -> Result<()> {
     let (cluster, host) = (&run.cluster, &run.hosts[0]);
     let (_process, connection) = host.connect();

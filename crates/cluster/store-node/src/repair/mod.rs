@@ -13,7 +13,6 @@ mod pass;
 mod rebalance;
 mod rebuild;
 mod round;
-mod salvaged;
 mod sharing;
 mod unsettled;
 

@@ -275,31 +275,3 @@ fn a_start_keeps_the_sound_blocks_of_shards_that_no_table_lists() {
         cluster.assert_readable(&packs).await;
     });
 }
-
-#[test]
-fn a_node_that_has_lost_nothing_rebuilds_its_shard_of_a_pack_that_was_salvaged_without_it() {
-    on_cluster(3, "2+1", Options::default(), async |cluster| {
-        cluster.until_healthy().await;
-        sleep(SECOND * 30).await;
-        let (host, job) = (cluster.host("web").await, cluster.job("salvager").await);
-        let whole = host.put(MEDIUM).await.unwrap();
-        let (pack, map) =
-            (ObjectRef { id: ObjectId::new(host.lease.writer(), 9), ..whole }, cluster.map().await);
-        let sibling = cluster.objects().count_shards(&[whole], false).await.unwrap()[0].header.unwrap();
-        for (slot, node) in (0..2).zip(cluster.holders(whole).await) {
-            let header = ShardHeader { object: pack, slot, ..sibling };
-            let payload = cluster.objects().read_shard(whole, slot).await.unwrap();
-            let (staged, trees_from, staged_digest, patience, abandoned_bytes) = Default::default();
-            let put = Put { header, staged, trees_from, staged_digest, patience, abandoned_bytes };
-            let to = map.node(node).unwrap().endpoint();
-            host.process.env().call_bulk(&to, &put, header.frame(&payload)).await.unwrap();
-        }
-        host.lease.close().await.unwrap();
-        let object = job.writer.put(ObjectKind::Segment, 100, |_| vec![content(100)]).await.unwrap();
-        let segment = SegmentRef { object, hash: [0; 32], range: IdRange::ALL, entries: 1, level: 0 };
-        let batch = Batch { packs: vec![pack], segments: vec![segment] };
-        let settle = Command::Settle { salvager: job.lease.writer(), writer: host.lease.writer(), batch };
-        job.lease.ledger().submit(settle).await.unwrap();
-        cluster.until_complete(&[pack]).await;
-    });
-}

@@ -9,18 +9,14 @@
 //! at full width, and settles the writer. While silent nodes could hold more, it commits only the packs. A node that has
 //! restarted, or has gained or lost a disk, since the writer opened can't vouch that it never had a shard.
 //!
-//! A pack that lacks a shard is copied. If the store has no room for that, then from level 8 it is indexed where it lies, and
-//! repair completes it like any pack that has lost a shard.
+//! A pack that lacks a shard is copied, and waits if the store has no room for that. A backup that reused it would be confirmed
+//! with less than its parity, though no disk had failed.
 
 mod verdict;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{Entry, ErrorKind, HostId, IdRange, Level, ObjectRef, Result, WriterId, ensure, error};
+use cairn_core::{Entry, ErrorKind, HostId, IdRange, ObjectRef, Result, WriterId, ensure, error};
 use cairn_format::pack::{self, PackBuilder};
 use cairn_ledger::{Batch, Command, Group, Ledger, NodeState, Replica, Role, Writer};
 use cairn_ledger_client::{Lease, LedgerClient};
@@ -50,8 +46,6 @@ struct Salvager {
 enum Way {
     Adopt,
     Copy,
-    /// It lacks shards, and there is no room for a copy.
-    AdoptIncomplete,
     /// It was never acknowledged.
     CopyIfConfirmed,
 }
@@ -116,24 +110,11 @@ impl Salvager {
         tried: &mut BTreeMap<ObjectRef, bool>,
         lacks_room: bool,
     ) -> Result<()> {
-        let Plan { adopt, mut copy, mut copy_if_room, is_partial } = self.plan(writer).await?;
-        let mut incomplete = Vec::new();
+        let Plan { adopt, copy, mut copy_if_room, is_partial } = self.plan(writer).await?;
         if lacks_room {
             copy_if_room.clear();
-            let ledger = self.replica.read();
-            // Of two packs with one name, only one can keep it (rule 26).
-            let mut names = BTreeSet::from_iter(adopt.iter().map(|pack| pack.id));
-            let may_stay = |pack: &mut ObjectRef| {
-                ledger.level() >= Level::EIGHTH && !ledger.packs().is_live(pack.id) && names.insert(pack.id)
-            };
-            incomplete.extend(copy.extract_if(.., may_stay));
         }
-        let packs = [
-            (adopt, Way::Adopt),
-            (incomplete, Way::AdoptIncomplete),
-            (copy, Way::Copy),
-            (copy_if_room, Way::CopyIfConfirmed),
-        ];
+        let packs = [(adopt, Way::Adopt), (copy, Way::Copy), (copy_if_room, Way::CopyIfConfirmed)];
         let packs = packs.into_iter().flat_map(|(packs, way)| packs.into_iter().map(move |pack| (pack, way)));
         if !is_partial {
             let rest = packs.filter(|(pack, _)| tried.get(pack) != Some(&true)).collect();
@@ -236,10 +217,7 @@ impl Salvager {
         );
         let bytes = compared.bytes.get(0..pack.len);
         let listed = self.ledger.judge_newer(pack::decode_whole(pack, &bytes)).await?;
-        if way == Way::AdoptIncomplete {
-            self.ledger.env().step("salvage.incomplete_adopted").await;
-        }
-        if way == Way::AdoptIncomplete || (way == Way::Adopt && compared.is_unanimous) {
+        if way == Way::Adopt && compared.is_unanimous {
             return Ok((pack, listed.iter().map(|listed| listed.entry).collect()));
         }
         let (stored, copy) = output.put_pack(PackBuilder::copying(&listed, &bytes, Some(host))).await?;
