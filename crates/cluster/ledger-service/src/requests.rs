@@ -106,6 +106,7 @@ impl LedgerService {
         self.on_leader(router, Self::query::<cairn_ledger::versions::ListVersions>);
         self.on_leader(router, Self::query::<cairn_ledger::versions::ListOpenBackups>);
         self.on_leader(router, Self::query::<cairn_ledger::versions::ListErasures>);
+        self.on_leader(router, Self::query::<cairn_ledger::queries::ListMirrorDelays>);
         self.on_leader(router, Self::query::<GetAudit>);
         self.on_leader(router, Self::get_retention);
         self.on_leader(router, Self::query::<cairn_ledger::keeping::GetUsage>);

@@ -282,7 +282,23 @@ leader_rpc!(GetMirroring, "ledger.mirroring", Monitors, (crate::Mirroring, crate
 
 impl Query for GetMirroring {
     fn answer(&self, ledger: &Ledger, _: Principal) -> Result<(crate::Mirroring, crate::MirrorLag)> {
-        Ok((ledger.mirroring().without_originals_rules(), ledger.mirror_lag()))
+        Ok((ledger.mirroring_as_shown(), ledger.mirror_lag()))
+    }
+}
+
+/// See [`Ledger::mirror_delays`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListMirrorDelays;
+leader_rpc!(
+    ListMirrorDelays,
+    "ledger.mirror_delays",
+    Monitors,
+    std::collections::BTreeMap<String, Option<std::time::Duration>>
+);
+
+impl Query for ListMirrorDelays {
+    fn answer(&self, ledger: &Ledger, _: Principal) -> Result<Self::Reply> {
+        Ok(ledger.mirror_delays())
     }
 }
 

@@ -85,8 +85,8 @@ impl Query for ListOpenBackups {
     }
 }
 
-/// The asking host's erasures and their undos, oldest first. Each comes with whether it is final: its grace period, lock
-/// and hold are over, or it has been purged.
+/// The asking host's erasures and their undos, oldest first. Each comes with whether it is final: none of its former
+/// versions is left.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListErasures;
 leader_rpc!(ListErasures, "ledger.erasures", Writers, Vec<(ErasureNotice, bool)>);
@@ -94,7 +94,8 @@ leader_rpc!(ListErasures, "ledger.erasures", Writers, Vec<(ErasureNotice, bool)>
 impl Query for ListErasures {
     fn answer(&self, ledger: &Ledger, peer: Principal) -> Result<Self::Reply> {
         ledger.check_not_halted()?;
-        let told = |notice: &ErasureNotice| (notice.clone(), !ledger.must_keep_in_trash(notice.former));
+        let told =
+            |notice: &ErasureNotice| (notice.clone(), ledger.snapshots().in_trash(notice.former).is_none());
         Ok(ledger.erasure_notices(peer.host()).map(told).collect())
     }
 }

@@ -401,6 +401,12 @@ pub enum Command {
     },
     /// From level 7. Ends one mirror's schedule, and leaves the others.
     EndMirrorSchedule(String),
+    /// From level 8. Sets how long a mirror keeps forgotten snapshots. Unless it `may_shorten` that, the longer one counts.
+    SetMirrorDelay {
+        name: String,
+        delay: std::time::Duration,
+        may_shorten: bool,
+    },
 }
 
 impl Command {

@@ -183,6 +183,7 @@ impl Command {
             Self::EndMirrorSchedule(_) => of(Mirrors, Admin).since(SEVENTH).with(BINDS_NODES),
             Self::NotePush { .. } => of(Mirrors, Trusted),
             Self::KnowMirror { .. } => of(Mirrors, Trusted).since(SIXTH),
+            Self::SetMirrorDelay { .. } => of(Mirrors, Trusted).since(Level::EIGHTH),
             Self::NoteRottenInMirror(_) => of(Mirrors, Trusted).since(SIXTH),
             Self::Fill { .. } => of(Mirrors, Admin).with(IS_STEP | BINDS_NODES),
             Self::FillPacks { .. } => of(Mirrors, Trusted).since(FIFTH),

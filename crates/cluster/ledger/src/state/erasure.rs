@@ -9,7 +9,7 @@
 //! The version that the revision was made from must still be a root. Wherever two records of one snapshot meet, the
 //! later revision counts. So no code may assume that a snapshot's id fixes its tree.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cairn_core::{
@@ -56,7 +56,7 @@ pub struct ErasureNotice {
     pub is_undo: bool,
     /// See [`Revisions::paths_for_host`].
     pub paths: Bytes,
-    /// One of the versions that it replaced. It can be undone for as long as the trash must keep that.
+    /// One of the versions that it replaced. From level 8, the erasure is final once this has left the trash.
     pub former: SnapshotId,
 }
 
@@ -150,6 +150,31 @@ impl Ledger {
             (self.erasure_notices, bytes) = (rest, bytes - size(&oldest));
         }
         self.erasure_notices.insert(writer, notice);
+    }
+
+    /// A notice whose version is among the `discarded` gets another, if its host still has one that was replaced no later. A
+    /// version that an earlier erasure replaced has the paths too.
+    pub(super) fn point_notices_at_what_is_left(&mut self, discarded: &[SnapshotId]) {
+        let discarded = BTreeSet::from_iter(discarded);
+        let notices = self.erasure_notices.iter().filter(|(_, notice)| discarded.contains(&notice.former));
+        let notices = Vec::from_iter(notices.map(|(&writer, notice)| (writer, notice.clone())));
+        let hosts = BTreeSet::from_iter(notices.iter().map(|(_, notice)| notice.host));
+        if hosts.is_empty() {
+            return;
+        }
+        let formers =
+            self.snapshots.trash_entries().filter(|(_, it)| it.is_former_version && hosts.contains(&it.host));
+        let mut oldest = BTreeMap::new();
+        for old in formers.filter_map(|(id, _)| self.snapshots.in_trash(id)) {
+            let found = (old.time, old.snapshot.id);
+            let known = oldest.entry(old.snapshot.host).or_insert(found);
+            *known = found.min(*known);
+        }
+        for (writer, notice) in notices {
+            if let Some(&(_, former)) = oldest.get(&notice.host).filter(|(time, _)| *time <= notice.time) {
+                self.erasure_notices.insert(writer, ErasureNotice { former, ..notice });
+            }
+        }
     }
 
     /// Oldest first.

@@ -61,7 +61,7 @@ const MAX_ROTTEN_PACKS: usize = 10_000;
 pub struct KnownMirror {
     /// What the last push reached.
     pub manifest: u32,
-    /// That of a schedule which has ended since the last push, and which the mirror may thus never have been told.
+    /// From level 8, the mirror's delay. Below it, that of a schedule which has ended since the last push.
     pub delay: Option<Duration>,
     /// From level 6.
     #[n(3)]
@@ -272,11 +272,14 @@ impl Ledger {
     pub(super) fn schedule_mirror(&mut self, schedule: Option<MirrorSchedule>) {
         if self.level() >= Level::FOURTH {
             self.remember_mirror();
-            if let Some(MirrorSchedule { url, delay: Some(delay), .. }) = &self.mirroring.schedule {
-                self.known_mirrors.mirror_mut(url).delay = Some(*delay);
-            }
+            self.mirroring.schedule.clone().iter().for_each(|earlier| self.remember_delay(earlier));
         }
-        self.mirroring.set_schedule(schedule);
+        // A schedule that someone forgets to set again must show as a lag.
+        if schedule.is_none() && self.level() >= Level::EIGHTH && self.mirroring.last_push.is_some() {
+            self.mirroring.schedule = None;
+        } else {
+            self.mirroring.set_schedule(schedule);
+        }
     }
 
     pub(super) fn note_push(&mut self, time: Timestamp, url: String, outcome: Result<Pushed, String>) {
@@ -285,11 +288,17 @@ impl Ledger {
         {
             self.remember_mirror();
             let has_all = self.level() >= Level::SIXTH && pushed.left_out == 0;
+            let keeps_delay = self.level() >= Level::EIGHTH;
             let known = self.known_mirrors.mirror_mut(&url);
-            (known.manifest, known.delay) = (pushed.manifest, None);
+            (known.manifest, known.delay) = (pushed.manifest, known.delay.filter(|_| keeps_delay));
             known.position = if has_all { pushed.position } else { Position(0) };
         }
         self.mirroring.note_push(time, url, outcome);
+        // A first push that is under way may have begun before any undelete.
+        let is_first_due = |schedule: &MirrorSchedule| self.mirroring.last_push_to(&schedule.url).is_none();
+        if self.level() >= Level::EIGHTH && self.mirroring.schedules().any(is_first_due) {
+            return;
+        }
         let others = self.mirroring.others.iter().flat_map(|other| &other.last_push);
         let reached = self.mirroring.last_push.iter().chain(others).map(|pushed| pushed.position);
         let pushed = reached.min().unwrap_or(self.position);
@@ -299,7 +308,9 @@ impl Ledger {
 
     pub(super) fn know_mirror(&mut self, name: String, known: Option<KnownMirror>) {
         if let Some(known) = known {
-            *self.known_mirrors.mirror_mut(&name) = known;
+            let keeps_delay = self.level() >= Level::EIGHTH;
+            let own = self.known_mirrors.mirror_mut(&name);
+            *own = KnownMirror { delay: own.delay.filter(|_| keeps_delay).or(known.delay), ..known };
             return;
         }
         self.known_mirrors.by_address.remove(&name);
@@ -427,7 +438,11 @@ impl Ledger {
 
     /// Each scheduled mirror after the first.
     pub fn other_mirrors(&self) -> Vec<(super::ScheduledMirror, MirrorLag)> {
-        self.mirroring.others.iter().map(|other| (other.clone(), self.lag_of(&other.schedule.url))).collect()
+        let with_lag = |other: super::ScheduledMirror| {
+            let lag = self.lag_of(&other.schedule.url);
+            (other, lag)
+        };
+        self.mirroring_as_shown().others.into_iter().map(with_lag).collect()
     }
 
     fn lag_of(&self, url: &str) -> MirrorLag {

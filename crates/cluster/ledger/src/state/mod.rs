@@ -40,6 +40,7 @@ mod limits;
 mod map;
 mod members;
 mod mirror;
+mod mirror_delays;
 mod namesakes;
 mod operators;
 mod outcome;
@@ -396,6 +397,9 @@ impl Ledger {
             }
             Command::KnowMirror { name, known } => self.know_mirror(name, known),
             Command::TakeOverMirror(remnant) => self.take_over_mirror(remnant.as_deref()),
+            Command::SetMirrorDelay { name, delay, may_shorten } => {
+                self.set_mirror_delay(&name, delay, may_shorten)
+            }
             Command::NoteRottenInMirror(pack) => self.mirroring.note_rotten(pack),
             Command::Inherit(remnant) => self.inherit_from_mirror(&remnant),
             Command::ReadOn { nonce, snapshot } => {

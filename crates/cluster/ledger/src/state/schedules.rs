@@ -43,6 +43,16 @@ impl Mirroring {
 impl Ledger {
     /// Below level 7 a schedule takes the place of the one before. `None` ends all.
     pub(super) fn schedule_mirrors(&mut self, schedule: Option<MirrorSchedule>) -> Result<()> {
+        let Some(schedule) = schedule.clone().filter(|_| self.level() >= Level::EIGHTH) else {
+            return self.place_schedule(schedule);
+        };
+        let delay = schedule.delay.max(self.mirror_delay(&schedule.url));
+        self.place_schedule(Some(MirrorSchedule { delay: None, ..schedule.clone() }))?;
+        self.remember_delay(&MirrorSchedule { delay, ..schedule });
+        Ok(())
+    }
+
+    fn place_schedule(&mut self, schedule: Option<MirrorSchedule>) -> Result<()> {
         let first = self.mirroring.schedule.as_ref().filter(|_| self.level() >= Level::SEVENTH);
         match schedule {
             Some(schedule) if first.is_some_and(|first| first.url != schedule.url) => {
@@ -84,9 +94,13 @@ impl Ledger {
     }
 
     /// The mirror may never have been told of it.
-    fn remember_delay(&mut self, schedule: &MirrorSchedule) {
-        if schedule.delay.is_some() {
-            self.known_mirrors.mirror_mut(&schedule.url).delay = schedule.delay;
+    pub(super) fn remember_delay(&mut self, schedule: &MirrorSchedule) {
+        match schedule.delay {
+            Some(delay) if self.level() >= Level::EIGHTH => {
+                self.set_mirror_delay(&schedule.url, delay, false)
+            }
+            Some(delay) => self.known_mirrors.mirror_mut(&schedule.url).delay = Some(delay),
+            None => {}
         }
     }
 }
@@ -150,5 +164,48 @@ mod tests {
         let delays =
             ["a", "bb", "ccc"].map(|url| ledger.known_mirror(url).delay.map(|delay| delay.as_secs()));
         assert_eq!(delays, [Some(1), Some(2), Some(3)]);
+    }
+
+    #[test]
+    fn a_mirror_has_one_delay_which_no_schedule_or_push_shortens() {
+        let mut ledger = ledger_with(Level::EIGHTH, &["a", "bb"]);
+        let pushed = Pushed { manifest: 4, began: Timestamp(5), position: Position(1), left_out: 0 };
+        for url in ["a", "bb"] {
+            for seconds in [90, 0] {
+                ledger.set_mirror_delay(url, Duration::from_secs(seconds), true);
+                ledger.note_push(Timestamp(6), url.into(), Ok(pushed.clone()));
+                ledger.know_mirror(url.into(), Some(Default::default()));
+                assert_eq!(ledger.mirror_delay(url), Some(Duration::from_secs(seconds)));
+                ledger.schedule_mirrors(schedule(url)).unwrap();
+                assert_eq!(
+                    ledger.mirror_delay(url),
+                    Some(Duration::from_secs(seconds.max(url.len() as u64)))
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_mirror_is_still_watched_when_its_schedule_has_ended() {
+        let mut ledger = ledger_with(Level::EIGHTH, &["a"]);
+        let pushed = Pushed { manifest: 4, began: Timestamp(5), position: Position(1), left_out: 0 };
+        ledger.note_push(Timestamp(6), "a".into(), Ok(pushed.clone()));
+        ledger.end_mirror_schedule("a");
+        assert_eq!((urls(&ledger).len(), ledger.mirroring.last_push_to("a")), (0, Some(&pushed)));
+        ledger.know_mirror("a".into(), None);
+        assert_eq!(ledger.mirroring.url, None);
+    }
+
+    #[test]
+    fn an_undelete_is_remembered_until_every_scheduled_mirror_has_had_a_later_push() {
+        let mut ledger = ledger_with(Level::EIGHTH, &["a", "bb"]);
+        ledger.known_mirrors.undeleted.insert(cairn_core::SnapshotId(1), Position(5));
+        let remembered = [("a", 9), ("bb", 2), ("bb", 9)].map(|(url, position)| {
+            let pushed =
+                Pushed { manifest: 1, began: Timestamp(5), position: Position(position), left_out: 0 };
+            ledger.note_push(Timestamp(6), url.into(), Ok(pushed));
+            ledger.known_mirrors.undeleted.len()
+        });
+        assert_eq!(remembered, [1, 1, 0]);
     }
 }

@@ -12,8 +12,8 @@
 //! A pack that the admin rejects under a lock is not retired until that lock has passed, since the verdict may be
 //! false.
 //!
-//! After a loss, a host's older snapshots stay in the trash while it has a damaged one on the list, or while that is
-//! unknown. Only a collection with no grace at all discards them.
+//! After a loss, a host's older snapshots stay in the trash, damaged or not, while it has a damaged one that is listed or
+//! whose own time in the trash isn't over, or while that is unknown. Only a collection with no grace at all discards them.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -144,15 +144,6 @@ impl Ledger {
         !self.lock.in_force(self.age).is_zero() || self.age < self.last_unlocking
     }
 
-    /// Whether it is in the trash, and within its grace period, its lock or a hold.
-    pub fn must_keep_in_trash(&self, id: SnapshotId) -> bool {
-        let end = |old: &Forgotten| old.since.after(self.settings().policy.grace()).max(old.locked_until);
-        self.snapshots
-            .trash
-            .get(&id)
-            .is_some_and(|old| self.age < end(&old) || self.holds().on(&old.snapshot).is_some())
-    }
-
     /// The forgotten snapshots that a collection with this grace period would let go.
     pub fn discardable(&self, grace: Duration) -> impl Iterator<Item = SnapshotId> {
         let is_due =
@@ -160,27 +151,38 @@ impl Ledger {
         let due = self.snapshots.trash_entries().filter(is_due);
         let due = due.filter_map(|(id, _)| self.snapshots.in_trash(id)).map(|old| old.snapshot);
         let (heeds_losses, may_stand_in) =
-            (self.level() >= Level::SEVENTH && !grace.is_zero(), self.stand_ins());
+            (self.level() >= Level::SEVENTH && !grace.is_zero(), self.stand_ins(grace));
         let is_kept = move |snapshot: &Snapshot| {
             self.holds().on(snapshot).is_some() || heeds_losses && may_stand_in(snapshot)
         };
         due.filter(move |snapshot| !is_kept(snapshot)).map(|snapshot| snapshot.id)
     }
 
-    /// Tells the forgotten snapshots that may be the last intact ones of their hosts. Those that were made after the loss
+    /// Tells the forgotten snapshots that may have the last copies of their hosts' files. Those that were made after the loss
     /// are none, so damage that nobody deals with can't make the trash grow for ever.
-    fn stand_ins(&self) -> impl Fn(&Snapshot) -> bool {
+    fn stand_ins(&self, grace: Duration) -> impl Fn(&Snapshot) -> bool {
         let snapshots = &self.snapshots;
         let is_unassessed =
             !self.packs.lost().is_empty() && snapshots.assessed_loss() < snapshots.last_loss();
         let is_out_of_reach = self.has_data_out_of_reach();
         let damaged = snapshots.damaged().iter().filter_map(|&id| snapshots.get(id));
-        let hosts_hit = BTreeSet::from_iter(damaged.map(|snapshot| snapshot.host));
+        let keeps_damaged = self.level() >= Level::EIGHTH;
+        // One that stays only as a stand-in doesn't count, or it would keep itself for ever.
+        let is_undue = |old: &Forgotten| {
+            self.age < old.since.after(grace).max(old.locked_until)
+                || self.holds().on(&old.snapshot).is_some()
+        };
+        let forgotten =
+            snapshots.damaged().iter().filter(|_| keeps_damaged).filter_map(|&id| snapshots.in_trash(id));
+        let forgotten = forgotten.filter(|old| old.snapshot.former_of.is_none() && is_undue(old));
+        let hosts_hit = BTreeSet::from_iter(
+            damaged.chain(forgotten.map(|old| old.snapshot)).map(|snapshot| snapshot.host),
+        );
         move |snapshot| {
             let is_hit = is_unassessed || hosts_hit.contains(&snapshot.host);
             // What an erasure has replaced can't be brought back, and is promised to go.
             snapshot.former_of.is_none()
-                && !snapshots.damaged().contains(&snapshot.id)
+                && (keeps_damaged || !snapshots.damaged().contains(&snapshot.id))
                 && (is_out_of_reach || is_hit && snapshot.checked_loss < snapshots.last_loss())
         }
     }
@@ -258,6 +260,9 @@ impl Ledger {
     pub(super) fn discard(&mut self, grace: Duration) {
         let due: Vec<_> = self.discardable(grace).collect();
         self.drop_snapshots(&due);
+        if self.level() >= Level::EIGHTH {
+            self.point_notices_at_what_is_left(&due);
+        }
         if self.level() >= Level::SIXTH {
             for (id, _) in self.kept_locks.undeleted.clone().iter().filter(|(_, until)| **until <= self.age) {
                 self.kept_locks.undeleted.remove(id);

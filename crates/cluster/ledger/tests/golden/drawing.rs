@@ -103,6 +103,7 @@ fn added_since_level_1(ledger: &Ledger, dice: &Dice, arms: usize) -> Option<(Pri
     let url = format!("file:///{}", dice.below(2));
     let period = std::time::Duration::from_millis(dice.below(3) as u64 * 30);
     let command = match dice.below(arms) {
+        97 => Command::SetMirrorDelay { name: url, delay: period, may_shorten: dice.chance(0.5) },
         69 => Command::EndMirrorSchedule(url),
         68 => Command::NoteReach {
             host: dice.pick(ledger.hosts().iter())?.id,

@@ -199,11 +199,16 @@ fn a_host_that_a_loss_has_hit_keeps_its_older_trash_until_its_damage_is_dealt_wi
             collect(ledger, Options::default(), |_| {}).await?;
             Ok(Vec::from_iter(cluster.ledger().snapshots().forgotten().map(|old| old.snapshot.id)))
         };
-        assert_eq!(trash_after_forgetting(vec![intact, elsewhere, broken, later]).await?, [intact]);
-        assert!(cluster.ledger().discardable(Duration::ZERO).eq([intact]));
-        ledger.submit(Command::Undelete(vec![intact])).await?;
+        let mut earlier = [intact, broken];
+        earlier.sort();
+        assert_eq!(trash_after_forgetting(vec![intact, elsewhere, broken, later]).await?, earlier);
+        assert!(cluster.ledger().discardable(Duration::ZERO).eq(earlier));
+        // Until its own grace period has passed, the forgetting of the damaged one may be taken back.
+        ledger.submit(Command::Forget(vec![damaged])).await?;
+        ledger.submit(Command::Discard { grace: SECOND * 10 }).await?;
+        ledger.submit(Command::Undelete(vec![intact, broken, damaged])).await?;
         host.restore(intact, &Tree::of([8])).await?;
-        assert_eq!(trash_after_forgetting(vec![intact, damaged]).await?, []);
+        assert_eq!(trash_after_forgetting(vec![intact, broken, damaged]).await?, []);
         Ok(())
     });
 }

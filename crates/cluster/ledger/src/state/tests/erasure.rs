@@ -168,3 +168,25 @@ fn a_host_is_told_of_its_own_erasures_and_the_oldest_notices_make_room() {
     assert!(told(ALICE).iter().all(|notice| bench.0.snapshots.get_kept(notice.former).is_some()));
     assert!(told(BOB).is_empty());
 }
+
+#[test]
+fn an_erasure_is_final_only_when_none_of_its_former_versions_is_left() {
+    use crate::queries::Query;
+
+    let mut bench = Bench::small();
+    let [held, free] = [(); 2].map(|()| bench.back_up(ALICE).1);
+    bench.run(ADMIN, Command::AddHold { name: "case".into(), host: None, snapshots: vec![held] }).unwrap();
+    // Only the last batch's notice stays.
+    for (id, paths) in [(held, ""), (free, "paths")] {
+        let Command::Revise(mut revisions) = bench.prepare_revision(id, id) else { unreachable!() };
+        revisions.paths_for_host = paths.into();
+        bench.run(ADMIN, Command::Revise(revisions)).unwrap();
+    }
+    let is_final = |bench: &Bench| crate::versions::ListErasures.answer(&bench.0, ALICE).unwrap()[0].1;
+    bench.purge();
+    assert!(!is_final(&bench));
+    bench.run(ADMIN, Command::ReleaseHold("case".into())).unwrap();
+    assert!(!is_final(&bench));
+    bench.purge();
+    assert!(is_final(&bench));
+}
