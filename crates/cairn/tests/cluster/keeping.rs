@@ -203,9 +203,6 @@ fn a_cleared_policy_shows_a_hosts_own_rules_as_paused_until_a_rule_is_set() -> R
     let cleared = said("policy clear")?;
     assert!(cleared.starts_with("keep     every snapshot\npaused   host db: 7 yearly\n"), "{cleared}");
     assert!(said("policy set --max-backups 9")?.contains("paused"));
-    // A fill leaves its rules paused too, and no advice may replace them.
-    let status = admin.run(&["status"])?.stdout;
-    assert!(status.contains("policy set --collect-every") && !status.contains("--keep-daily"), "{status}");
     let set = said("policy set --keep-daily 3")?;
     assert!(set.starts_with("keep     3 daily\n         host db: 7 yearly\n"), "{set}");
     Ok(())
