@@ -12,3 +12,4 @@ mod places;
 mod restoring;
 mod rig;
 mod stores;
+mod turns;

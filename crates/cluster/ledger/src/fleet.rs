@@ -38,7 +38,8 @@ impl Ledger {
     /// nothing of another's.
     pub fn fleet(&self, age: Age) -> Vec<(Host, Trouble, Uploaded)> {
         let of_host = |host: &Host| {
-            let is_old = host.last_success.is_some_and(|time| age.now.since(time) > age.old_after);
+            let is_old = host.last_success.is_some_and(|time| age.now.since(time) > age.old_after)
+                && !self.goes_by_schedules(host.id);
             let mut sum = Trouble { failed: host.last_failure, is_old, ..Trouble::default() };
             let mut uploaded = Uploaded::default();
             for source in self.sources(host.id) {
@@ -53,6 +54,13 @@ impl Ledger {
             (host.clone(), sum, uploaded)
         };
         self.hosts().iter().filter(|host| !host.is_removed).map(of_host).collect()
+    }
+
+    /// Whether each of the host's watched jobs has a period, by which it is judged.
+    fn goes_by_schedules(&self, host: HostId) -> bool {
+        let jobs = self.hosts().jobs().of_host(host);
+        let mut watched = jobs.filter(|(source, job)| !job.is_dismissed && self.snapshots().newest(host, *source).is_some()).peekable();
+        watched.peek().is_some() && watched.all(|(_, job)| job.schedule.is_some())
     }
 
     /// A series from level 1 has no job yet, and a job that has only failed has no snapshot.

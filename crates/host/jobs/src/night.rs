@@ -1,6 +1,6 @@
 //! Runs some jobs, one after another. One that fails doesn't keep the others from running.
 
-use std::{path::Path, time::Duration};
+use std::{cmp::Reverse, path::Path};
 
 use cairn_core::{Error, Result, error};
 use futures::FutureExt;
@@ -8,14 +8,12 @@ use jiff::{Timestamp, Zoned, tz::TimeZone};
 
 use crate::{
     Ending, Input, Job, Notice, Outcome, Runner, StopTime, Timetable,
+    runner::last_words,
     save::Run,
     shares::{Note, end_of_share},
     stop_at,
     tries::Tries,
 };
-
-/// How long a run that was told to stop goes on telling the cluster of the jobs that it leaves undone.
-const LAST_WORDS: Duration = Duration::from_secs(5);
 
 pub struct Night<'a> {
     pub jobs: Vec<Job>,
@@ -56,13 +54,16 @@ impl Night<'_> {
         runner.keys()?;
         let (listener, mut tries) = (&*runner.listener, Tries::read(self.tries));
         tries.write(self.tries, listener);
+        let (start, all_jobs) = (Zoned::now(), self.jobs.clone());
+        let run_began = start.timestamp();
+        self.jobs.sort_by_cached_key(|job| Reverse(Note::of(runner, job, None).read().precedence(run_began)));
         if let Some(timetable) = &mut self.timetable {
-            self.jobs = timetable.due(self.jobs, &Zoned::now(), listener);
+            self.jobs = timetable.due(self.jobs, &start, listener);
         }
         self.jobs.sort_by_key(|job| tries.unfinished.contains(job.label()));
         let signal = signal.boxed().shared();
         let is_signalled = || signal.clone().now_or_never().is_some();
-        let last_words = signal.clone().then(|_| tokio::time::sleep(LAST_WORDS)).boxed().shared();
+        let last_words = last_words(signal.clone()).boxed().shared();
         let skip = async |job: &Job, result, cause: Error| {
             if self.reports_skipped_jobs {
                 let run = Run::new(runner, job);
@@ -80,7 +81,7 @@ impl Night<'_> {
                 guests: Vec::new(),
             }
         };
-        let (mut outcomes, mut may_mend, run_began) = (Vec::new(), false, Timestamp::now());
+        let (mut outcomes, mut may_mend) = (Vec::<Outcome>::new(), false);
         let was_in_hours = Vec::from_iter(self.jobs.iter().map(|job| end_of(job, tries.began()).is_some()));
         for (number, job) in self.jobs.iter().enumerate() {
             let claim = self.timetable.as_mut().map(|timetable| timetable.claim(job, &Zoned::now()));
@@ -112,7 +113,7 @@ impl Night<'_> {
                 (None, None) => {
                     // The jobs before it may have used up its hours.
                     if was_in_hours[number] {
-                        note.write(&record.cut_off());
+                        note.write(&record.overtaken(run_began));
                     }
                     let cause =
                         error!(OutOfTime, "not run, as this is outside its hours; --now runs it anyway");
@@ -172,6 +173,18 @@ impl Night<'_> {
             };
             listener.job_ended(&outcome);
             outcomes.push(outcome);
+        }
+        let missed = self.timetable.as_mut().map(|timetable| timetable.missed(all_jobs, &start, &Zoned::now()));
+        for job in missed.unwrap_or_default() {
+            if outcomes.iter().all(|outcome| outcome.job != job.label()) {
+                listener.job_begins(job.label());
+                let note = Note::of(runner, &job, None);
+                note.write(&note.read().overtaken(run_began));
+                let cause = error!(OutOfTime, "not run, as other jobs took all of its hours; give it longer ones");
+                let outcome = skip(&job, Ending::OutOfTime, cause).await;
+                listener.job_ended(&outcome);
+                outcomes.push(outcome);
+            }
         }
         tries.end();
         tries.write(self.tries, listener);

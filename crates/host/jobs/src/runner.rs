@@ -247,6 +247,12 @@ impl Run<'_> {
     }
 }
 
+/// Ends once a run that was told to stop has had its time to tell the cluster of what it leaves undone.
+pub(crate) async fn last_words(stop: Stop) {
+    stop.await;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+}
+
 pub(crate) async fn unless_stopped<T>(work: impl Future<Output = Result<T>>, stop: &Stop) -> Result<T> {
     tokio::select! {
         done = work => done,

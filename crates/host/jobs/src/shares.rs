@@ -11,7 +11,7 @@ use std::{
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Runner};
+use crate::{Job, Runner, guests::queue::Standing};
 
 const DAY: i64 = 86_400;
 /// These include a nightly job's heaviest night of the week.
@@ -33,7 +33,7 @@ impl Lap {
     }
 }
 
-/// What is known of the time that a job or a guest takes.
+/// What is known of the time that a job or a guest takes, and of its turns.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Record {
     /// The oldest comes first.
@@ -43,6 +43,12 @@ pub struct Record {
     is_cut_off: bool,
     /// How long the whole run had lasted when something other than its hours cut this off.
     limit: Option<Lap>,
+    /// When the last run began in which other jobs used up this one's hours.
+    #[serde(default)]
+    overtaken_second: Option<i64>,
+    /// Only a guest has one.
+    #[serde(default)]
+    pub standing: Standing,
 }
 
 impl Record {
@@ -82,6 +88,19 @@ impl Record {
 
     pub fn cut_off(self) -> Self {
         Self { is_cut_off: true, ..self }
+    }
+
+    pub fn with(self, standing: Standing) -> Self {
+        Self { standing, ..self }
+    }
+
+    pub fn overtaken(self, run_began: Timestamp) -> Self {
+        Self { overtaken_second: Some(run_began.as_second()), ..self.cut_off() }
+    }
+
+    /// A job with a higher one goes first. It lapses, so that one bad night doesn't change the file's order for good.
+    pub fn precedence(&self, now: Timestamp) -> Option<i64> {
+        self.overtaken_second.filter(|&second| now.as_second().saturating_sub(second) < LIMIT_LASTS)
     }
 
     pub fn stopped_from_outside(self, run_began: Timestamp, now: Timestamp) -> Self {

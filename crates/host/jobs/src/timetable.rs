@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, DirBuilder},
-    os::unix::fs::{DirBuilderExt, FileExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
     str::FromStr,
     time::Duration,
@@ -20,7 +20,7 @@ use cairn_sys::Lockable;
 use jiff::{Timestamp, Zoned, civil, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hours, Job, Listener, Notice, turn};
+use crate::{Hours, Job, Listener, Notice, StopTime, turn};
 
 /// The seconds between two starts of `cairn-periodic.timer`.
 const TICK: i64 = 300;
@@ -100,10 +100,23 @@ fn read_last_runs(state_dir: &Path) -> BTreeMap<String, LastRun> {
 /// It lies in memory, and exists only while the state's own file can't be written.
 fn spare_file(state_dir: &Path) -> Option<PathBuf> {
     let is_root = rustix::process::geteuid().is_root();
-    let folder = if is_root { "/run".into() } else { PathBuf::from(std::env::var_os("XDG_RUNTIME_DIR")?) };
+    let folder = match std::env::var_os("XDG_RUNTIME_DIR") {
+        _ if is_root => "/run".into(),
+        Some(folder) => folder.into(),
+        None => private_folder_in(Path::new("/dev/shm"))?,
+    };
     let state =
         std::path::absolute(state_dir).ok()?.to_string_lossy().replace('%', "%25").replace('/', "%2F");
     Some(folder.join(format!("cairn-{state}-{FILE_NAME}")))
+}
+
+/// For a user without a session, as under cron. `None` if someone else has taken the name.
+fn private_folder_in(shared: &Path) -> Option<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let folder = shared.join(format!("cairn-{user}"));
+    let _ = DirBuilder::new().mode(0o700).create(&folder);
+    let found = folder.symlink_metadata().ok()?;
+    (found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0).then_some(folder)
 }
 
 impl Timetable {
@@ -139,6 +152,25 @@ impl Timetable {
         let _lock = turn::try_for(&self.key(job), &self.state_dir.join("due")).transpose()?.ok();
         self.last_runs = read_last_runs(&self.state_dir);
         self.is_due(job, now).then_some(Claim { _lock })
+    }
+
+    /// The jobs that were due at some tick of a run from `start` until `now`, and whose hours have ended without any run in them.
+    pub(crate) fn missed(&mut self, mut jobs: Vec<Job>, start: &Zoned, now: &Zoned) -> Vec<Job> {
+        self.last_runs = read_last_runs(&self.state_dir);
+        jobs.retain(|job| self.has_missed(job, start, now.timestamp()));
+        jobs
+    }
+
+    fn has_missed(&self, job: &Job, start: &Zoned, now: Timestamp) -> bool {
+        let Some(hours) = job.hours else { return false };
+        let is_lost = |tick: Zoned| {
+            let opened = tick.timestamp().as_second() - seconds_between(hours.start, tick.time());
+            StopTime::Daily(hours.end).after(&tick) <= now
+                && self.is_due(job, &tick)
+                && self.last_run(job).is_none_or(|last| last.began_second < opened)
+        };
+        let ticks = start.timestamp().series(jiff::Span::new().seconds(TICK)).take_while(|tick| *tick <= now);
+        ticks.map(|tick| tick.to_zoned(start.time_zone().clone())).any(is_lost)
     }
 
     /// Whether it is within the job's hours, and this machine's turn has come. Their second half is left for the run itself.
@@ -272,6 +304,28 @@ mod tests {
         assert_eq!(starts("5m", "", true, until(15)), [0, 5, 10]);
         assert_eq!(starts("", "", true, until(1440)), [0; 0]);
         assert_eq!(starts("1h", "", true, [9000, 0, 5, 50]), [9000, 0, 50], "the clock was set back");
+    }
+
+    #[test]
+    fn a_job_has_missed_its_hours_only_if_they_ended_during_the_run_and_had_no_run_of_it() {
+        let at = |minute: i64| Timestamp::from_second((1440 + minute) * 60).unwrap().to_zoned(TimeZone::UTC);
+        let has_missed = |every: &str, last_minute: i64, [start, end]: [i64; 2]| {
+            let mut job = Job::new(Some("a".into()), Input::Files(Files::default()), Options::default());
+            (job.every, job.hours) = (every.parse().ok(), "02:00-04:00".parse().ok());
+            let keys = HostKeys::new(Key([0; 32]), Key([0; 32]));
+            let mut timetable = Timetable { shift: 2, ..Timetable::read(Path::new("/nonexistent"), &keys) };
+            let began_second = at(last_minute).timestamp().as_second();
+            let run = LastRun { began_second, is_saved: true, saved_guests: Vec::new(), misses_turns: false };
+            timetable.last_runs.insert(timetable.key(&job), run);
+            timetable.has_missed(&job, &at(start), at(end).timestamp())
+        };
+        let yesterday = 130 - 1440;
+        assert!(has_missed("1d", yesterday, [130, 250]));
+        assert!(has_missed("1d", yesterday, [60, 250]), "it fell due during the run");
+        assert!(!has_missed("1d", yesterday, [130, 200]), "the next tick runs it");
+        assert!(!has_missed("1d", yesterday, [245, 250]), "an earlier run has reported it");
+        assert!(!has_missed("1d", 130, [130, 250]));
+        assert!(!has_missed("1h", 170, [230, 250]), "it has run in these hours");
     }
 
     #[test]

@@ -1,5 +1,5 @@
 //! Tells the cluster of a failed job of guests where no guest's series would hear of it. The guests that have moved to this
-//! machine would otherwise pass for stopped, and `--end-after` would expire their snapshots.
+//! machine, or whose turn didn't come, would otherwise pass for stopped, and `--end-after` would expire their snapshots.
 //!
 //! The failure goes to a job that stands for this machine's guests. It has no snapshot, so it counts for all of the host's series.
 

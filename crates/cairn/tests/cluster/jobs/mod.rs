@@ -10,6 +10,7 @@ mod frozen_share;
 mod shares;
 mod subvolumes;
 mod timer;
+mod turns;
 mod volumes;
 
 use std::{

@@ -50,12 +50,6 @@ fn whether_a_job_is_due_is_decided_when_its_turn_comes() -> Result<()> {
     host.sh("touch go")?;
     let first = serde_json::from_slice(&first.wait_with_output()?.stdout)?;
     assert_eq!([results(&first), results(&second?)], [["saved"], ["saved"]]);
-
-    let in_seconds =
-        |seconds| (jiff::Zoned::now().time() + jiff::SignedDuration::from_secs(seconds)).strftime("%T");
-    let late = job("late", &format!("hours = '{}-{}'", in_seconds(-3600), in_seconds(2)));
-    host.write_jobs(&(job("early", "before = 'sleep 2'") + &late))?;
-    assert_eq!(results(&host.run(&["--due"], 0)?), ["saved"]);
     Ok(())
 }
 

@@ -5,14 +5,14 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use cairn_content::image::{Errand, Reason};
 use cairn_core::{Context, Error, ErrorCode, Result, error};
 use cairn_guests::Guest;
 use cairn_series::GuestSeries;
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use jiff::Timestamp;
 
 use super::{
@@ -20,10 +20,11 @@ use super::{
     disks::Duty,
     lanes::{AT_ONCE, Lanes, READING},
     listing::list,
+    queue::Standing,
 };
 use crate::{
     Ending, Job, Listener, Notice, Options, Outcome, Report, Runner, Verbosity,
-    runner::{Stop, unless_stopped},
+    runner::{Stop, last_words, unless_stopped},
     save::Run,
     shares::{Note, end_of_share, side_by_side},
     stop_at, unlisted,
@@ -42,6 +43,16 @@ struct Window<'a> {
     lanes: Lanes,
     began: Instant,
     stop: &'a Stop,
+}
+
+/// One guest's backup in a run.
+struct Turn {
+    number: usize,
+    /// From before the run.
+    standing: Standing,
+    began: cairn_core::Timestamp,
+    took: Duration,
+    outcome: GuestOutcome,
 }
 
 /// A late check is a dry run, which would repeat all that the guest's backup has said. This passes on only a guest's failed release.
@@ -82,33 +93,38 @@ impl Runner<'_> {
         let needs = notes.iter().map(|note| note.read().need(Timestamp::now())).collect();
         let (each, numbers) = (Job { options, ..job.clone() }, futures::stream::iter(0..found.len()));
         let window = &Window { runner: self, each, guests, found, notes, needs, lanes, began, stop };
-        let saving = numbers.map(|number| window.save(number).map(move |outcome| (number, outcome)));
-        let saved: Vec<_> = saving.buffer_unordered(AT_ONCE).collect().await;
-        let checking = futures::stream::iter(saved).map(|(number, outcome)| window.check(number, outcome));
+        let turns: Vec<_> = numbers.map(|number| window.save(number)).buffer_unordered(AT_ONCE).collect().await;
+        let all_took = began.elapsed();
+        turns.iter().for_each(|turn| window.note_standing(turn, all_took));
+        let checking = futures::stream::iter(turns).map(|turn| window.check(turn.number, turn.outcome));
         let mut guests: Vec<_> = checking.buffer_unordered(AT_ONCE).collect().await;
         guests.sort_by(|one, other| one.guest.cmp(&other.guest));
-        let is_unheard = |it: &&GuestOutcome| {
+        let unsaved = guests.iter().filter(|guest| guest.outcome.backup.is_none()).count();
+        let is_new = |it: &&GuestOutcome| {
             it.outcome.result == Ending::Failed && GuestSeries::named(&known, &it.guest).is_none()
         };
+        // No series has heard of these.
+        let untold = match (stop.peek().filter(|_| unsaved > 0), guests.iter().find(is_new)) {
+            (Some(cause), _) => Some(Error {
+                message: format!("{unsaved} of {} guests weren't saved: {}", guests.len(), cause.message),
+                ..cause.clone()
+            }),
+            (None, Some(GuestOutcome { guest, outcome, .. })) => {
+                let reason = outcome.reason.as_deref().unwrap_or_default();
+                Some(error!(Io, "{guest:?} has never been saved here: {reason}"))
+            }
+            (None, None) => None,
+        };
         let tell = async {
-            match guests.iter().find(is_unheard) {
-                Some(GuestOutcome { guest, outcome, .. }) => {
-                    let reason = outcome.reason.as_deref().unwrap_or_default();
-                    unlisted::note_failure(
-                        &run,
-                        &error!(Io, "{guest:?} has never been saved here: {reason}"),
-                    )
-                    .await;
-                }
+            match untold {
+                Some(cause) => unlisted::note_failure(&run, &cause).await,
                 None => unlisted::dismiss_failure(&run).await,
             }
         };
         tokio::select! {
-            biased;
-            _ = stop.clone() => {}
             () = tell => {}
+            () = last_words(stop.clone()) => {}
         }
-        let unsaved = guests.iter().filter(|guest| guest.outcome.backup.is_none()).count();
         Outcome {
             job: job.label().into(),
             result: guests.iter().map(|guest| guest.outcome.result).max().unwrap_or(Ending::Saved),
@@ -121,7 +137,7 @@ impl Runner<'_> {
 }
 
 impl Window<'_> {
-    async fn save(&self, number: usize) -> GuestOutcome {
+    async fn save(&self, number: usize) -> Turn {
         let (mut each, now) = (self.each.clone(), Timestamp::now);
         // A job without time to spare would never come to the checks.
         let checks_later = !each.options.dry_run && each.options.share_ends.is_none_or(|end| end > now());
@@ -129,14 +145,26 @@ impl Window<'_> {
         let (began, waiting) = (now(), self.needs.get(READING.max(number + 1)..).unwrap_or_default());
         let need = side_by_side(waiting, READING);
         each.options.share_ends = each.options.share_ends.and_then(|end| end_of_share(end, [(need, end)]));
+        let (record, clock) = (self.notes[number].read(), Instant::now());
+        let (standing, time) = (record.standing, cairn_core::Timestamp(began.as_millisecond().max(0) as u64));
+        if number < READING {
+            // This stands if the run is killed.
+            self.notes[number].write(&record.clone().with(standing.after_failure(time, true, true)));
+        }
         let saved = self.back_up(self.runner, &each, number, &duty, self.stop.clone()).await;
-        let record = self.notes[number].read();
         self.notes[number].write(&match saved {
             Err(_) if self.stop.peek().is_some() => record.cut_off(),
             Err(_) => record.after_failure(began, now()),
-            Ok(_) => record.after_end(began, now()),
+            Ok(_) => record.after_end(began, now()).with(Standing::default()),
         });
-        self.conclude(number, &duty, saved)
+        Turn { number, standing, began: time, took: clock.elapsed(), outcome: self.conclude(number, &duty, saved) }
+    }
+
+    fn note_standing(&self, turn: &Turn, all_took: Duration) {
+        if turn.outcome.outcome.backup.is_none() {
+            let (note, took_most) = (&self.notes[turn.number], turn.took * 2 > all_took);
+            note.write(&note.read().with(turn.standing.after_failure(turn.began, turn.number < READING, took_most)));
+        }
     }
 
     /// Makes the spot check that the guest's backup has left, on a new view of it. One that can't be made stays due.

@@ -5,13 +5,12 @@ use cairn_guests::Guest;
 use cairn_series::GuestSeries;
 use futures::StreamExt;
 
-use super::{Guests, Holding, as_clone};
-use crate::{Input, Job, identity, save::Run};
+use super::{Guests, Holding, as_clone, queue};
+use crate::{Input, Job, identity, save::Run, shares::Note};
 
 const ASKED_AT_ONCE: usize = 8;
 
-/// The guest that has waited longest comes first, so that a job which keeps running out of time starves none. New guests
-/// come last, since a first backup may take hours. It also returns the series of the guests that this machine has saved.
+/// The guests in their order, each with whether it is a clone, and the series of those that this machine has saved.
 pub async fn list(
     run: &Run<'_>,
     Guests { hypervisor, skipped, saved, holding }: Guests,
@@ -24,11 +23,22 @@ pub async fn list(
     let known = identity::series_of_guests(run).await?;
     let clones = clones_among(run, &found, &holding, &known).await?;
     found.retain(|guest| !saved.contains(&guest.name));
-    found.sort_by_cached_key(|guest| {
+    let now = run.runner.connection.ledger()?.env().wall_clock();
+    let with_rank = |guest: Guest| {
         let last_saved = GuestSeries::named(&known, &guest.name).and_then(|series| series.last_saved);
-        (last_saved.is_none(), last_saved)
-    });
-    Ok((found.into_iter().map(|guest| (guest.clone(), clones.contains(&guest.name))).collect(), known))
+        let note = Note::of(run.runner, run.job, Some(&guest.name));
+        let mut record = note.read();
+        // A first backup may take hours, so a new guest joins the end of the queue.
+        if last_saved.is_none() && record.standing.found.is_none() {
+            record.standing.found = Some(now);
+            note.write(&record);
+        }
+        let is_clone = clones.contains(&guest.name);
+        ((guest, is_clone), (last_saved, record.standing))
+    };
+    let mut ranked = Vec::from_iter(found.into_iter().map(with_rank));
+    queue::arrange(&mut ranked, |(_, rank)| *rank);
+    Ok((ranked.into_iter().map(|(guest, _)| guest).collect(), known))
 }
 
 /// The names of the guests that must not go by their UUID alone: another guest has it too, or once had. Only libvirt rules that out.

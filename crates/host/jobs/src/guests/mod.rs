@@ -4,6 +4,7 @@ mod disks;
 mod hypervisor;
 mod lanes;
 mod listing;
+pub(crate) mod queue;
 
 use std::{
     collections::BTreeMap,
@@ -91,7 +92,7 @@ impl Runner<'_> {
         let guest = match found {
             Ok(guest) if is_clone => as_clone(guest),
             Ok(guest) => guest,
-            // Whoever has stopped the job shouldn't wait while the cluster is told of each guest.
+            // Whoever has stopped the job shouldn't wait while the cluster is told of each guest. The job tells it once.
             Err(cause) if [ErrorCode::Interrupted, ErrorCode::OutOfTime].contains(&cause.code) => {
                 return Err(cause);
             }

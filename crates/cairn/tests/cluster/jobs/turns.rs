@@ -1,0 +1,64 @@
+//! A job that other jobs keep from its turn is reported, and goes first next time.
+
+use std::process::Stdio;
+
+use anyhow::Result;
+use jiff::{SignedDuration, Timestamp};
+use serde_json::Value;
+
+use super::Host;
+
+/// `archive` moves the host's clock on by two hours, which is past the hours of `shop`.
+fn overtake(every: &str, options: &[&str]) -> Result<()> {
+    let host = Host::new()?;
+    let hour = |from_now| (Timestamp::now() + SignedDuration::from_hours(from_now)).strftime("%T").to_string();
+    host.write_jobs(&format!(
+        "[[job]]\nname = 'archive'\npaths = ['$W/jobs.toml']\nafter = 'mv $W/later $W/clock'\n{every}\n\
+         [[job]]\nname = 'shop'\npaths = ['$W/jobs.toml']\nhours = '{}-{}'\n{every}",
+        hour(-1),
+        hour(1)
+    ))?;
+    let day = |number: u32| {
+        host.sh(&format!("echo +{}h >clock; echo +{}h >later", 24 * number, 24 * number + 2))?;
+        let mut run = host.command(options);
+        run.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME_TIMESTAMP_FILE", host.path("clock"));
+        run.envs([("DONT_FAKE_MONOTONIC", "1"), ("FAKETIME_NO_CACHE", "1"), ("NO_FAKE_STAT", "1"), ("TZ", "UTC")]);
+        let ended = run.stdin(Stdio::null()).output()?;
+        let outcomes: Vec<Value> = serde_json::from_slice(&ended.stdout)?;
+        let told = outcomes.iter().map(|it| format!("{} {}", it["job"], it["result"]).replace('"', ""));
+        anyhow::Ok((ended.status.code(), Vec::from_iter(told).join(", ")))
+    };
+    assert_eq!(day(0)?, (Some(4), "archive saved, shop out_of_time".into()));
+    assert!(host.cairn(&["job", "show", "shop"])?.contains("not run"));
+    for number in [1, 2] {
+        assert_eq!(day(number)?, (Some(0), "shop saved, archive saved".into()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_periodic_job_whose_hours_another_has_taken_is_reported_and_then_goes_first() -> Result<()> {
+    overtake("every = '1d'", &["--due"])
+}
+
+#[test]
+fn a_nightly_job_whose_hours_another_has_taken_then_goes_first() -> Result<()> {
+    overtake("", &[])
+}
+
+#[test]
+fn a_user_without_a_session_notes_a_run_in_memory_while_the_disk_is_full() -> Result<()> {
+    let Some(host) = Host::as_root_with("unshare setpriv")? else { return Ok(()) };
+    host.write_jobs("[[job]]\nname = 'files'\npaths = ['$W/jobs.toml']\nevery = '14d'")?;
+    let (cairn, credential) = (&host.client.binary, &host.client.config);
+    let runs = host.sh(&format!(
+        "cp {cairn:?} cairn; install -o nobody -m 600 {credential:?} host.toml; install -d -o nobody state cache
+        mount -t tmpfs -o size=16k,uid=nobody x state; ! cat /dev/zero >state/log
+        unshare --mount sh -ec 'mount -t tmpfs x /dev/shm; for tick in 1 2 3; do
+            env -u XDG_RUNTIME_DIR setpriv --reuid=nobody --regid=nogroup --clear-groups \
+                ./cairn --config host.toml --cache-dir cache run --json --jobs=jobs.toml --due; done'"
+    ))?;
+    // A period may begin between two runs, but not twice.
+    assert!((1..=2).contains(&runs.matches("\"saved\"").count()), "{runs}");
+    Ok(())
+}

@@ -1,0 +1,49 @@
+//! Guests that a run leaves without their turn are reported, and get it in the next.
+
+use std::fs;
+
+use anyhow::Result;
+use cairn_lab::harness::{Process, Signal, signal, wait_for};
+
+use crate::{
+    hypervisors::run_job,
+    rig::{HELD, Rig},
+};
+
+#[test]
+fn guests_that_two_others_kept_waiting_are_reported_and_get_a_lane_next_time() -> Result<()> {
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let (names, hooks) = (["db1", "db2", "web"], rig.cluster.hooks());
+    let lines = format!("guests = '{}/*.qmp'", rig.folder.display());
+    let mut guests = Vec::new();
+    for name in names {
+        rig.sh(&format!("qemu-img create -q -f qcow2 {name}.qcow2 1M"))?;
+        guests.push(rig.boot(name, &[&format!("{name}.qcow2")], &[])?);
+        let others = Vec::from_iter(names.into_iter().filter(|other| *other != name));
+        assert_eq!(run_job(&rig, &format!("{lines}\nskip = {others:?}"))?.0, Some(0));
+    }
+    fs::write(rig.folder.join("jobs.toml"), rig.sh("grep -v ^skip jobs.toml")?)?;
+    // Stops a run while its first two guests are held, and returns those.
+    let stopped_run = || {
+        hooks.arm_for_all(HELD)?;
+        let mut command = rig.host.command(&["run", "--jobs=jobs.toml", "--state-dir=state"]);
+        let run = Process::start(command.current_dir(&rig.folder))?;
+        let held = wait_for("two guests to be held", || {
+            let mut held = Vec::new();
+            for (name, guest) in names.into_iter().zip(&guests) {
+                held.extend((!guest.is_released()?).then_some(name));
+            }
+            Ok((held.len() == 2).then_some(held))
+        });
+        signal(run.pid(), Signal::TERM);
+        hooks.disarm(HELD)?;
+        hooks.release(HELD)?;
+        run.wait().and(held)
+    };
+    let is_reported = || anyhow::Ok(rig.host.json(&["job", "list", "--troubled"])?.to_string().contains("list-of-guests"));
+    assert_eq!(stopped_run()?, ["db1", "db2"]);
+    assert!(is_reported()?);
+    assert!(stopped_run()?.contains(&"web"));
+    assert_eq!((run_job(&rig, &lines)?.0, is_reported()?), (Some(0), false));
+    Ok(())
+}
