@@ -115,6 +115,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [A job's commands run as they were written](commands-run-as-written.md)
 - [A supervisor in place of the deputies](supervisor.md)
 - [A schedule for each job](schedules.md)
+- [Whose turn it is](turns.md)
 - [Snapshots that can't harm their origins](volume-snapshots.md)
 - [What a series is](series.md)
 - [A job is its name](a-job-is-its-name.md)

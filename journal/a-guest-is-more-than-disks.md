@@ -32,9 +32,26 @@ It never writes to a path that the snapshot names, since the admin may be restor
 | Give the guest a new UUID | It loses its series and its TPM |
 | **Restore everything, but withhold the definition's name** | Chosen. The usual next command fails, and the restore says why |
 
-If libvirt doesn't answer, the restore only warns, since a machine without libvirt must be able to restore a guest. `cairn dump` and `serve-nbd` don't know what their bytes are for, so there the guide's commands discard the memory.
+If libvirt doesn't answer, the restore does the same. Only a machine without `virsh` counts as having no such memory. `cairn dump` and `serve-nbd` don't know what their bytes are for, so there the guide's commands discard the memory.
 
 Memory itself stays unsaved and is no flaw. A sleeping guest's disks are as sound as a running one's, and every backup would otherwise exit 3.
+
+## The definition for the next start
+
+A running guest has two definitions, and a disk may be in either alone. A disk of the next one, whose image the guest doesn't run from, is read as a stopped guest's is.
+
+| Option | Verdict |
+|---|---|
+| Name it with exit 3 | That is an alarm on every night until the guest restarts |
+| Save the next definition in place of the present one | It lacks the disks that were attached with `--live` |
+| Save both | The restore would have to fit both, and the admin to choose |
+| **Add its `<disk>` to the saved definition, without its address and boot order** | Chosen. One that is to take another's target is saved as `DISK-next`, and isn't added |
+
+## State that has gone
+
+The UEFI variables, a writable firmware and the TPM are parts of the snapshot, like the disks, so their going is a loss. A disk's loss ends when as much data is back. Theirs doesn't,
+since libvirt makes a new file of the same size at the next start. One that can't be read keeps its former size, so a night out of sight is only a flaw. A TPM that is deleted and made again between two backups isn't noticed.
+A kernel holds no state, and leaves the definition at the end of each installation, so its going is no loss.
 
 ## Encryption
 

@@ -8,6 +8,7 @@ mod hypervisors;
 mod late_checks;
 mod libvirt;
 mod moving;
+mod parts;
 mod places;
 mod restoring;
 mod rig;

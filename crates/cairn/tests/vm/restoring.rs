@@ -8,9 +8,10 @@ use crate::{
     rig::{Rig, has},
 };
 
-const WITH_TPM: &str = "s|</devices>|<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>&|";
+pub const WITH_TPM: &str =
+    "s|</devices>|<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>&|";
 
-fn restore(rig: &Rig, target: &str) -> Result<Finished> {
+pub fn restore(rig: &Rig, target: &str) -> Result<Finished> {
     let ended = Process::run(
         rig.host.command(&["vm", "restore", "g", target, "--format=qcow2"]).current_dir(&rig.folder),
     )?;

@@ -40,7 +40,8 @@ fn guests_that_two_others_kept_waiting_are_reported_and_get_a_lane_next_time() -
         hooks.release(HELD)?;
         run.wait().and(held)
     };
-    let is_reported = || anyhow::Ok(rig.host.json(&["job", "list", "--troubled"])?.to_string().contains("list-of-guests"));
+    let is_reported =
+        || anyhow::Ok(rig.host.json(&["job", "list", "--troubled"])?.to_string().contains("list-of-guests"));
     assert_eq!(stopped_run()?, ["db1", "db2"]);
     assert!(is_reported()?);
     assert!(stopped_run()?.contains(&"web"));

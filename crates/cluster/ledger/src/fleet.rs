@@ -59,7 +59,9 @@ impl Ledger {
     /// Whether each of the host's watched jobs has a period, by which it is judged.
     fn goes_by_schedules(&self, host: HostId) -> bool {
         let jobs = self.hosts().jobs().of_host(host);
-        let mut watched = jobs.filter(|(source, job)| !job.is_dismissed && self.snapshots().newest(host, *source).is_some()).peekable();
+        let mut watched = jobs
+            .filter(|(source, job)| !job.is_dismissed && self.snapshots().newest(host, *source).is_some())
+            .peekable();
         watched.peek().is_some() && watched.all(|(_, job)| job.schedule.is_some())
     }
 

@@ -3,6 +3,8 @@
 //! Each backup adds a bitmap under a new name, just before its moment, and its snapshot notes that name. No bitmap is ever
 //! cleared, and no name recurs. So the bitmap that the parent names marks at least all that was written since the parent's moment.
 
+use std::path::Path;
+
 use cairn_core::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -173,7 +175,7 @@ impl Disk {
     /// bitmaps. The copy lies on the view, and so goes when that does.
     pub fn export(
         &self,
-        monitor: &dyn Monitor,
+        (monitor, socket): (&dyn Monitor, &Path),
         view: &str,
         changes: Option<&[&str]>,
     ) -> Result<crate::Export> {
@@ -197,6 +199,7 @@ impl Disk {
         monitor.call("block-export-add", export)?;
         Ok(crate::Export {
             file_name: self.file_name.clone(),
+            socket: socket.into(),
             name,
             bitmap: changes.map(|_| CHANGES.into()),
             note: json!(self.new).to_string(),
@@ -204,6 +207,7 @@ impl Disk {
             is_staged: self.is_staged,
             may_change: self.has_other_writers,
             is_encrypted: self.node.image.is_encrypted(),
+            internal_snapshots: self.node.image.snapshots.iter().map(|it| it.name.clone()).collect(),
         })
     }
 }

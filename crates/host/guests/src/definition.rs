@@ -10,20 +10,36 @@ use crate::{
     tpm::{Source, Tpm},
 };
 
+/// The parts of `<os>` that name a file of the hypervisor which the guest boots. Each is saved under that name.
+const BOOT_FILES: [&str; 4] = ["dtb", "initrd", "kernel", "shim"];
+
 pub struct Definition {
+    pub name: String,
     pub is_running: bool,
     pub has_agent: bool,
     pub has_io_threads: bool,
     /// The variables of its UEFI firmware.
-    pub nvram: Option<Place>,
+    pub nvram: Option<Variables>,
+    /// The path of a flash image that has both its firmware and those variables.
+    pub writable_firmware: Option<String>,
+    /// Each with its path.
+    pub boot_files: Vec<(&'static str, String)>,
     /// Only one that libvirt emulates. Any other is among the other stores.
     pub tpm: Option<Tpm>,
     /// Without CD-ROMs and floppies.
     pub disks: Vec<DefinedDisk>,
     /// With those of CD-ROMs and floppies.
     pub disk_aliases: Vec<String>,
+    /// Likewise.
+    pub targets: Vec<String>,
     /// What holds data besides the disks, under the names that it has while the guest runs.
     pub other_stores: Vec<Unreadable>,
+}
+
+pub enum Variables {
+    At(Place),
+    /// libvirt 9.0 chooses their file at each start, and names it only while the guest runs.
+    Unnamed,
 }
 
 pub struct DefinedDisk {
@@ -34,11 +50,15 @@ pub struct DefinedDisk {
     pub layers: Vec<Layer>,
     /// Whether the definition says that there are no others, whatever the last one's header names.
     pub is_chain_ended: bool,
+    /// Its `<disk>`, without the address and the boot order, which another disk may have in another definition.
+    pub xml_without_place: String,
 }
 
 pub struct Layer {
     pub format: String,
     pub place: Place,
+    /// What tells its source from any other.
+    source: Vec<Option<String>>,
 }
 
 pub enum Place {
@@ -76,17 +96,33 @@ impl Definition {
         let is_disk = |device: &Node| {
             device.has_tag_name("disk") && !matches!(device.attribute("device"), Some("cdrom" | "floppy"))
         };
-        let nvram = child(root, "os").and_then(|os| child(os, "nvram"));
-        let nvram = nvram.and_then(|it| match child(it, "source") {
+        let (os, is_running) = (child(root, "os"), root.has_attribute("id"));
+        let in_os = |name| child(os?, name);
+        let path_in = |part: Node| part.text().filter(|path| path.starts_with('/')).map(String::from);
+        let nvram = in_os("nvram").and_then(|it| match child(it, "source") {
             Some(_) => Some(layer(it).place),
-            None => it.text().filter(|path| path.starts_with('/')).map(|path| Place::Path(path.into())),
+            None => path_in(it).map(Place::Path),
         });
+        let has_variables = os.and_then(|os| os.attribute("firmware")) == Some("efi")
+            && in_os("loader").and_then(|it| it.attribute("stateless")) != Some("yes");
+        let is_writable =
+            |it: &Node| it.attribute("type") == Some("pflash") && it.attribute("readonly") != Some("yes");
         let drives = devices().filter(|device| device.has_tag_name("disk"));
         Ok(Self {
-            is_running: root.has_attribute("id"),
+            name: child(root, "name").and_then(|it| it.text()).unwrap_or_default().into(),
+            is_running,
             has_agent: devices().any(is_agent),
             has_io_threads: root.children().any(|child| child.has_tag_name("iothreads")),
-            nvram,
+            nvram: nvram.map(Variables::At).or((has_variables && !is_running).then_some(Variables::Unnamed)),
+            writable_firmware: in_os("loader").filter(is_writable).and_then(path_in),
+            boot_files: BOOT_FILES
+                .into_iter()
+                .filter_map(|name| Some((name, path_in(in_os(name)?)?)))
+                .collect(),
+            targets: drives
+                .clone()
+                .filter_map(|drive| Some(attribute(drive, "target", "dev")?.into()))
+                .collect(),
             tpm: devices().find_map(emulated_tpm),
             disks: devices().filter(is_disk).map(disk).collect(),
             disk_aliases: drives
@@ -96,9 +132,9 @@ impl Definition {
         })
     }
 
-    pub fn unreadable_nvram(&self) -> Option<Unreadable> {
-        let kind = "a store of UEFI variables that is encrypted or on the network".into();
-        (!matches!(self.nvram.as_ref()?, Place::Path(_))).then(|| Unreadable { name: "nvram".into(), kind })
+    /// Whether a disk of another definition has an image that one of these runs from.
+    pub fn uses(&self, other: &DefinedDisk) -> bool {
+        self.disks.iter().flat_map(|disk| &disk.layers).any(|layer| layer.source == other.layers[0].source)
     }
 }
 
@@ -201,7 +237,15 @@ fn disk(disk: Node) -> DefinedDisk {
     let layers = std::iter::successors(Some(disk), |above| {
         child(*above, "backingStore").filter(|below| below.has_attribute("type"))
     });
+    let mut xml_without_place = disk.document().input_text()[disk.range()].to_owned();
+    for part in
+        disk.children().rev().filter(|it| ["address", "alias", "boot"].contains(&it.tag_name().name()))
+    {
+        let [start, end] = [part.range().start, part.range().end].map(|at| at - disk.range().start);
+        xml_without_place.replace_range(start..end, "");
+    }
     DefinedDisk {
+        xml_without_place,
         target: attribute(disk, "target", "dev").unwrap_or_default().into(),
         alias: attribute(disk, "alias", "name").unwrap_or_default().into(),
         is_chain_ended: layers.clone().last().is_some_and(|last| child(last, "backingStore").is_some()),
@@ -219,7 +263,8 @@ fn layer(layer: Node) -> Layer {
     };
     // A format is never probed, since a guest can write any header to a raw disk.
     let format = attribute(layer, "driver", "type").or(attribute(layer, "format", "type")).unwrap_or("raw");
-    Layer { format: format.into(), place }
+    let source = ["file", "dev", "dir", "pool", "volume", "name", "path"].map(source).into();
+    Layer { format: format.into(), place, source }
 }
 
 #[test]
@@ -239,19 +284,9 @@ fn each_store_that_is_no_disk_is_found() {
         </q:commandline></domain>"#,
     )
     .unwrap();
-    let stores = definition.unreadable_nvram().into_iter().chain(definition.other_stores);
-    let names = [
-        "nvram",
-        "nvdimm1",
-        "virtiopmem0",
-        "hostdev0",
-        "hostdev1",
-        "hostdev2",
-        "fs0",
-        "tpm",
-        "fda",
-        "fast",
-        "far",
-    ];
+    assert!(matches!(definition.nvram, Some(Variables::At(Place::Other))));
+    let stores = definition.other_stores.into_iter();
+    let names =
+        ["nvdimm1", "virtiopmem0", "hostdev0", "hostdev1", "hostdev2", "fs0", "tpm", "fda", "fast", "far"];
     assert_eq!(Vec::from_iter(stores.map(|store| store.name)), names);
 }

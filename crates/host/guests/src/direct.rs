@@ -20,7 +20,6 @@ use crate::{
     bitmaps::Disk,
     drives::{Drive, devices, drives, stores_without_drive},
     hold,
-    keeper::Files,
     monitor::{Line, Monitor, add_node_on, query},
     running::{Hold, Machine},
     scratch::Scratch,
@@ -72,10 +71,6 @@ impl Machine for Direct {
 
     fn process(&self) -> Result<u64> {
         Ok(self.0.peer()?.into())
-    }
-
-    fn files(&self, _skipped: &[String]) -> Result<(Files, Vec<Unreadable>)> {
-        Ok(Default::default())
     }
 
     fn has_agent(&self) -> Result<bool> {

@@ -28,6 +28,13 @@ pub struct Image {
     #[serde(default)]
     format_specific: Value,
     backing_image: Option<Box<Image>>,
+    #[serde(default)]
+    pub snapshots: Vec<InternalSnapshot>,
+}
+
+#[derive(Deserialize)]
+pub struct InternalSnapshot {
+    pub name: String,
 }
 
 impl Image {

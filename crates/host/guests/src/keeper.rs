@@ -23,11 +23,13 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Address, Guest, agent,
+    beside::Beside,
     direct::Direct,
     libvirt::Domain,
     migration,
     monitor::Line,
     origin::Saved,
+    resting,
     running::{self, Machine},
     scratch::Scratch,
     stopped,
@@ -37,9 +39,6 @@ use crate::{
 };
 
 const CLEAR_AGAIN_EVERY: Duration = Duration::from_secs(3);
-
-/// Small files, by their names.
-pub type Files = BTreeMap<String, Vec<u8>>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Order {
@@ -71,12 +70,8 @@ impl Order {
 /// A guest as it was at one moment.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Moment {
-    /// Of the NBD server.
-    pub socket: PathBuf,
     pub exports: Vec<Export>,
-    pub files: Files,
-    /// Without those that the order skips.
-    pub unreadable: Vec<Unreadable>,
+    pub beside: Beside,
     /// Whether its file systems were frozen, or why its agent failed to do that.
     pub frozen: Result<bool>,
     /// A digest of where the guest was found, which no two guests have at once.
@@ -88,6 +83,8 @@ pub struct Moment {
 pub struct Export {
     /// Such as `vda.raw`.
     pub file_name: String,
+    /// Of its NBD server.
+    pub socket: PathBuf,
     pub name: String,
     /// It marks all that has been written since the parent's moment.
     pub bitmap: Option<String>,
@@ -101,6 +98,8 @@ pub struct Export {
     pub may_change: bool,
     /// The export shows it decrypted.
     pub is_encrypted: bool,
+    /// Their names. The export has nothing of them.
+    pub internal_snapshots: Vec<String>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -277,7 +276,7 @@ fn find_and_clear(guest: &Guest, scratch: &Scratch) -> Result<Found> {
         Found::Stopped(domain) if agent::may_be_frozen(scratch) && domain.has_saved_memory()? => {}
         Found::Stopped(_) | Found::Gone(_) => agent::forget_freeze(scratch),
     }
-    stopped::clear(scratch);
+    resting::clear(scratch);
     scratch.empty().map(|()| found)
 }
 
@@ -345,7 +344,7 @@ pub fn drop_bitmaps(guest: &Guest, scratch: &Path) -> Result<usize> {
                 Ok(count + node.count_bitmaps_of_cairn())
             })
         }
-        Found::Stopped(domain) => stopped::drop_bitmaps(&domain, &scratch),
+        Found::Stopped(domain) => resting::drop_bitmaps(&domain, &scratch),
         Found::Gone(cause) => Err(cause),
     };
     scratch.empty().and(count)

@@ -12,11 +12,13 @@
 //! image only through the QEMU that runs the guest, or where this machine alone has that image.
 
 mod agent;
+mod beside;
 mod bitmaps;
 mod definition;
 mod direct;
 mod drives;
 mod empty_image;
+mod folders;
 mod guest;
 mod hold;
 mod image;
@@ -28,6 +30,7 @@ mod open_files;
 mod origin;
 mod pump;
 mod relay;
+mod resting;
 mod running;
 mod scratch;
 mod staging;
@@ -40,6 +43,7 @@ mod virsh;
 mod witness;
 
 pub use self::{
+    beside::INTERNAL_SNAPSHOTS,
     guest::{Address, Guest, Hypervisor},
     keeper::{Export, Keeper, Moment, Order, drop_bitmaps, remove_leftovers, serve},
     libvirt::has_saved_memory,

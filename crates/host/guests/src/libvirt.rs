@@ -19,13 +19,14 @@ use cairn_core::{Context, Result, ensure, error};
 use serde_json::{Value, json};
 
 use crate::{
+    Order,
+    beside::Beside,
     bitmaps::{Disk, Node},
-    definition::{DefinedDisk, Definition, Place, attribute, parse_xml},
+    definition::{DefinedDisk, Definition, attribute, parse_xml},
     drives::{Drive, drives, stores_without_drive},
-    hold,
-    keeper::Files,
-    migration,
+    hold, migration,
     monitor::{Monitor, nodes, outcome, parse_deep, query, wait_until},
+    resting::Resting,
     running::{Held, Hold, Listed, Machine, View},
     scratch::Scratch,
     staging,
@@ -37,7 +38,6 @@ use crate::{
 
 /// A backup of libvirt's that listens at this name is Cairn's.
 const SOCKET: &str = "cairn.sock";
-const MOST_READINGS: usize = 8;
 
 /// Whether the next start of the guest with this UUID would wake the memory that `virsh managedsave` has kept.
 pub fn has_saved_memory(uri: &Option<String>, uuid: &str) -> Result<bool> {
@@ -46,7 +46,7 @@ pub fn has_saved_memory(uri: &Option<String>, uuid: &str) -> Result<bool> {
 
 pub struct Domain {
     pub virsh: Virsh,
-    uuid: String,
+    pub uuid: String,
     pub definition: Definition,
 }
 
@@ -56,7 +56,7 @@ impl Domain {
         Ok(Self { virsh, uuid: uuid.into(), definition })
     }
 
-    fn run(&self, command: &str, words: &[&str]) -> Result<String> {
+    pub fn run(&self, command: &str, words: &[&str]) -> Result<String> {
         self.virsh.run(&[&[command, &self.uuid], words].concat())
     }
 
@@ -66,35 +66,6 @@ impl Domain {
 
     pub fn has_saved_memory(&self) -> Result<bool> {
         self.virsh.has_saved_memory(&self.uuid)
-    }
-
-    /// Reads a small file that libvirt makes at the guest's first start, and so returns `None` before that. Only a `folder`
-    /// above it that Cairn can see shows that the file isn't merely out of sight, as from a container.
-    fn read_state(&self, path: &Path, folder: &Path) -> Result<Option<Vec<u8>>> {
-        let mut last = match fs::read(path) {
-            Err(cause)
-                if cause.kind() == io::ErrorKind::NotFound
-                    && !self.definition.is_running
-                    && folder.is_dir() =>
-            {
-                return Ok(None);
-            }
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound && !self.definition.is_running => {
-                return Err(error!(
-                    NotFound,
-                    "{folder:?} is missing; if the guest has never run, its first start mends that"
-                ));
-            }
-            read => read.context(|| format!("can't read {path:?}"))?,
-        };
-        // The guest may write it in place.
-        for _ in 0..MOST_READINGS {
-            let next = fs::read(path).context(|| format!("can't read {path:?}"))?;
-            if std::mem::replace(&mut last, next) == last {
-                return Ok(Some(last));
-            }
-        }
-        Err(error!(Io, "{path:?} keeps changing"))
     }
 
     /// Whether QEMU may have closed the images of a paused guest that is still this machine's. It does so once it has written the
@@ -221,7 +192,7 @@ impl Machine for Domain {
         all.retain(|store| !self.definition.disk_aliases.contains(&store.name));
         all.retain(|store| store.name != tpm::NAME || self.definition.tpm.is_none());
         let defined = self.definition.other_stores.iter().filter(|it| it.kind == FLOPPY);
-        all.extend(defined.cloned().chain(self.definition.unreadable_nvram()));
+        all.extend(defined.cloned());
         Ok(all)
     }
 
@@ -240,32 +211,8 @@ impl Machine for Domain {
         Ok(query::<Value>(self, "query-cpus-fast")?[0]["thread-id"].as_u64().unwrap_or_default())
     }
 
-    fn files(&self, skipped: &[String]) -> Result<(Files, Vec<Unreadable>)> {
-        // Without its password, a restored guest's console would be open to all.
-        let xml = self.run("dumpxml", &["--migratable", "--security-info"])?;
-        let (mut files, mut unreadable) =
-            (Files::from([("definition.xml".into(), xml.into_bytes())]), Vec::new());
-        let mut save = |name: &str, what: &str, locate: &dyn Fn() -> Result<(PathBuf, PathBuf)>| {
-            if skipped.iter().any(|it| it == name) {
-                return;
-            }
-            match locate().and_then(|(path, folder)| self.read_state(&path, &folder)) {
-                Ok(state) => files.extend(state.map(|state| (name.into(), state))),
-                Err(cause) => {
-                    unreadable.push(Unreadable { name: name.into(), kind: format!("{what} ({cause})") })
-                }
-            }
-        };
-        if let Some(Place::Path(path)) = &self.definition.nvram {
-            let path = Path::new(path);
-            save("nvram", "a store of UEFI variables", &|| {
-                Ok((path.into(), path.parent().unwrap_or(path).into()))
-            });
-        }
-        if let Some(tpm) = &self.definition.tpm {
-            save(tpm::NAME, "the state of a TPM", &|| tpm.locate(&self.virsh, &self.uuid));
-        }
-        Ok((files, unreadable))
+    fn beside(&self, order: &Order, resting: &mut Resting) -> Result<Beside> {
+        Beside::of(self, order, resting)
     }
 
     fn has_agent(&self) -> Result<bool> {

@@ -13,15 +13,17 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{
-    Moment, Order, agent,
+    Export, Moment, Order, agent,
+    beside::Beside,
     bitmaps::Disk,
     drives::Drive,
-    keeper::{Backup, Files},
+    keeper::Backup,
     migration,
     monitor::{Monitor, query},
     open_files::Qemu,
     origin,
     relay::Relay,
+    resting::Resting,
     scratch::Scratch,
     staging::Stage,
     stores::Unreadable,
@@ -40,8 +42,10 @@ pub trait Machine: Monitor {
     fn add_small_node(&self, file: File, node: Value) -> Result<()>;
     /// The id of QEMU's process, or of one of its threads.
     fn process(&self) -> Result<u64>;
-    /// What is saved beside the disks, and what should be but can't be read.
-    fn files(&self, skipped: &[String]) -> Result<(Files, Vec<Unreadable>)>;
+    /// Only a definition can name any of it.
+    fn beside(&self, _order: &Order, _resting: &mut Resting) -> Result<Beside> {
+        Ok(Beside::default())
+    }
     /// Whether a program in the guest has opened the agent's port.
     fn has_agent(&self) -> Result<bool>;
     fn ask_agent(&self, command: &str, patience: Duration) -> Result<Value>;
@@ -137,8 +141,9 @@ fn show(
     scratch: &Scratch,
     backup: &mut Backup,
 ) -> Result<Option<Vec<View>>> {
-    let (files, mut unreadable) = machine.files(&order.skipped_disks)?;
-    unreadable.extend(order.without_skipped(machine.unreadable()?));
+    let mut resting = Resting::new(order, scratch);
+    let mut beside = machine.beside(order, &mut resting)?;
+    beside.unreadable.extend(order.without_skipped(machine.unreadable()?));
     let hold = machine.prepare(disks, scratch)?;
     let frozen = if order.is_dry_run || !order.freezes { Ok(false) } else { agent::freeze(machine, scratch) };
     // The new bitmaps begin before the moment, and the old ones are copied after it. So each errs only by marking too much.
@@ -165,12 +170,15 @@ fn show(
                 shown.clone_from(&stage.shown);
                 stages.insert(disk.file_name.clone(), stage);
             }
-            disk.export(machine, &shown, disk.trusted().as_ref().map(std::slice::from_ref))
+            disk.export((machine, &socket), &shown, disk.trusted().as_ref().map(std::slice::from_ref))
         };
-        let exports = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
-        relay.during(&socket, scratch, |socket| {
+        let mut held: Vec<Export> = disks.iter().zip(&views).map(export).collect::<Result<_>>()?;
+        relay.during(&socket, scratch, |relayed| {
+            held.iter_mut().for_each(|export| export.socket.clone_from(&relayed));
+            let exports = [&held[..], &resting.exports].concat();
+            beside.list_internal_snapshots(&exports);
             let site = origin::site(order, &disks.iter().filter_map(Disk::origin).collect());
-            let moment = Moment { socket, exports, files, unreadable, frozen, site, is_stopped: false };
+            let moment = Moment { exports, beside, frozen, site, is_stopped: false };
             let thaw_again = || agent::thaw(machine, scratch).is_ok();
             let fill = |name: &str, bytes| stages[name].fill(machine, scratch, bytes);
             if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment, fill))?? {
@@ -178,7 +186,8 @@ fn show(
             }
             stages.values().try_for_each(|stage| stage.empty(scratch))?;
             views.iter().try_for_each(|view| scratch.check_written(&view.scratch_image))?;
-            check_held(machine, &views, &moment).map(|()| true)
+            resting.check_unchanged()?;
+            check_held(machine, &views, &held).map(|()| true)
         })
     })?;
     Ok(was_read.then_some(views))
@@ -194,14 +203,14 @@ fn release_with_room(machine: &dyn Machine, scratch: &Scratch, views: &[View]) -
 }
 
 /// A job of libvirt's has the same id in each backup, but an export's name never recurs.
-fn check_held(machine: &dyn Machine, views: &[View], moment: &Moment) -> Result<()> {
+fn check_held(machine: &dyn Machine, views: &[View], held: &[Export]) -> Result<()> {
     let jobs: Vec<Listed> = query(machine, "query-jobs")?;
     let exports: Vec<Listed> = query(machine, "query-block-exports")?;
     // QEMU pauses a job for a moment now and then, and goes on copying meanwhile.
     let runs =
         |view: &View| jobs.iter().any(|it| it.id == view.job && ["running", "paused"].contains(&&*it.status));
     ensure!(
-        views.iter().all(runs) && moment.exports.iter().all(|own| exports.iter().any(|it| it.id == own.name)),
+        views.iter().all(runs) && held.iter().all(|own| exports.iter().any(|it| it.id == own.name)),
         Io,
         "QEMU stopped holding the guest's disks while they were read, as when a job is cancelled or a disk unplugged"
     );

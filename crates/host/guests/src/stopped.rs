@@ -1,229 +1,34 @@
-//! The backup of a guest that libvirt has shut off, or that [has let go of its disks](Domain::has_let_go). A storage daemon of Cairn's own exports its disks.
+//! The backup of a guest that libvirt has shut off, or that [has let go of its disks](Domain::has_let_go).
 //!
-//! The daemon locks no image, so the guest can start meanwhile. That fails the backup.
+//! No image is locked, so the guest can start meanwhile. That fails the backup.
 
-use std::{
-    fs::{self, File},
-    os::fd::AsFd,
-    path::{Path, PathBuf},
-    process::Command,
-};
-
-use cairn_core::{Context, Result, ensure, error};
-use cairn_source::trust::FileSystem;
-use serde_json::{Value, json};
+use cairn_core::{Result, ensure};
 
 use crate::{
-    Moment, Order,
-    bitmaps::{Disk, Node, Writers},
-    definition::{DefinedDisk, Layer, Place},
-    keeper::Backup,
-    libvirt::Domain,
-    monitor::{Line, Monitor, query},
-    open_files::{self, Qemu},
-    origin,
-    running::Machine,
+    Moment, Order, beside::Beside, keeper::Backup, libvirt::Domain, origin, resting::Resting,
     scratch::Scratch,
-    stamps,
-    tools::{self, Daemon},
-    witness,
 };
 
-const MONITOR: &str = "monitor";
-const SERVER: &str = "stopped";
-const FORMATS_WITH_BACKING: [&str; 4] = ["qcow", "qcow2", "qed", "vmdk"];
-
-fn start_daemon(scratch: &Scratch) -> Result<(Daemon, Line)> {
-    let (mut command, errors) = (Command::new("qemu-storage-daemon"), tools::capture()?);
-    // Unless it waits, its main thread may accept the client while another is taking the monitor over, and then lose a command.
-    command.args(["--chardev", "socket,id=monitor,fd=0,server=on,wait=on", "--monitor", "monitor"]);
-    command.args(["--nbd-server", "addr.type=fd,addr.str=1"]);
-    let daemon = {
-        let (monitor, server) = (scratch.listen(MONITOR)?, scratch.listen(SERVER)?);
-        cairn_sys::launcher::spawn(command, [monitor.as_fd(), server.as_fd(), errors.as_fd()].map(Some))
-    };
-    let daemon =
-        Daemon(daemon.context(|| "can't run qemu-storage-daemon, which reads a stopped guest's disks")?);
-    let line = Line::to_monitor(&scratch.socket(MONITOR)).context(|| {
-        format!("qemu-storage-daemon failed: {}", tools::one_line(&errors).unwrap_or_default())
-    })?;
-    Ok((daemon, line))
-}
-
-/// Ends the daemon that a killed keeper has left.
-pub fn clear(scratch: &Scratch) {
-    let _ = Line::to_monitor(&scratch.socket(MONITOR)).and_then(|line| line.call("quit", json!({})));
-}
-
-fn describe(domain: &Domain, layers: &[Layer], is_chain_ended: bool) -> Result<Value> {
-    let path = match &layers[0].place {
-        Place::Path(path) => path.clone(),
-        Place::Volume { pool, name } => {
-            domain.virsh.run(&["vol-path", "--pool", pool, "--vol", name])?.trim_end().into()
-        }
-        Place::Other => {
-            return Err(error!(Invalid, "an encrypted or remote disk is saved only while its guest runs"));
-        }
-    };
-    let is_file = fs::metadata(&path).context(|| format!("can't find {path:?}"))?.is_file();
-    let file = match is_file {
-        true => json!({"driver": "file", "filename": path}),
-        // This machine's cache wouldn't show what another has written.
-        false => json!({"driver": "host_device", "filename": path, "cache": {"direct": true}}),
-    };
-    let mut node = json!({"driver": layers[0].format, "file": file, "read-only": true, "force-share": true});
-    if layers.len() > 1 {
-        node["backing"] = describe(domain, &layers[1..], is_chain_ended)?;
-    } else if is_chain_ended && FORMATS_WITH_BACKING.contains(&&*layers[0].format) {
-        node["backing"] = Value::Null;
-    }
-    Ok(node)
-}
-
-fn open(domain: &Domain, line: &Line, disk: &DefinedDisk) -> Result<Node> {
-    let open = || {
-        let (mut node, name) =
-            (describe(domain, &disk.layers, disk.is_chain_ended)?, format!("disk-{}", tools::random()));
-        node["node-name"] = json!(name);
-        line.call("blockdev-add", node)?;
-        let nodes: Vec<Node> = query(line, "query-named-block-nodes")?;
-        nodes
-            .into_iter()
-            .find(|node| node.node_name == name)
-            .ok_or_else(|| error!(Io, "QEMU doesn't list it"))
-    };
-    open().context(|| format!("can't open the disk {}", disk.target))
-}
-
-/// Whether no other QEMU can be running a guest from it. A lock doesn't show that, since those of devices and of many
-/// shares don't reach other machines, and QEMU can be told to take none.
-fn is_ours_alone(image: &Path) -> bool {
-    use FileSystem::{Local, Memory, Overlay, Zfs};
-    let is_local = |open: File| matches!(FileSystem::of(open.as_fd()), Local(_) | Zfs | Overlay | Memory);
-    let serves_nfs = fs::read_to_string("/proc/fs/nfsd/threads")
-        .map_or_else(|cause| cause.kind() != std::io::ErrorKind::NotFound, |count| count.trim() != "0");
-    image.is_file() && File::open(image).is_ok_and(is_local) && !serves_nfs && !open_files::may_be_open(image)
-}
-
-/// This locks the image while it runs, which takes some milliseconds.
-fn change_bitmap(node: &Node, options: &[&str], name: &str) -> Result<()> {
-    let mut command = Command::new("qemu-img");
-    command.args(["bitmap", "-f", "qcow2"]).args(options).arg(node.image.path()).arg(name);
-    let modified = fs::metadata(node.image.path())?.modified()?;
-    tools::run(command)?;
-    // The guest's bytes are no newer for this, and a stale copy mustn't seem so. Only the owner and root may set it.
-    let _ = File::open(node.image.path()).and_then(|image| image.set_modified(modified));
-    Ok(())
-}
-
-/// Adds the disk's new bitmap, if that is needed and safe. Returns whether it has.
-fn add_bitmap(disk: &Disk, order: &Order) -> bool {
-    let Disk { node, new, .. } = disk;
-    // An empty one is as good as new. Two jobs would otherwise touch a template in turns for ever.
-    let is_needed = disk.trusted().is_none_or(|name| node.bytes_marked_in(name) != Some(0));
-    if !is_needed || order.is_dry_run || !node.image.can_keep_bitmaps() || !is_ours_alone(&node.image.path())
-    {
-        return false;
-    }
-    disk.unused(order).for_each(|name| _ = change_bitmap(node, &["--remove"], name));
-    let (fine, coarse) = (disk.granularity().to_string(), witness::COARSE_BYTES.to_string());
-    change_bitmap(node, &["--add", "-g", &fine], &new.bitmap).is_ok()
-        && change_bitmap(node, &["--add", "-g", &coarse, "--disable"], &witness::of(&new.bitmap)).is_ok()
-}
-
-fn stamp_of(files: &[PathBuf]) -> Result<String> {
-    files.iter().map(|path| stamps::of_image(path)).collect()
-}
-
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
-    let (daemon, line) = start_daemon(scratch)?;
-    let (mut exports, mut stamps, mut origins) = (Vec::new(), Vec::new(), origin::Origins::new());
+    let mut resting = Resting::new(order, scratch);
     for defined in domain.definition.disks.iter().filter(|disk| !order.skipped_disks.contains(&disk.target)) {
-        let look = || -> Result<Disk> {
-            let (node, qemu) = (open(domain, &line, defined)?, Qemu::daemon(daemon.0.id()));
-            Ok(Disk::new(&defined.target, node, Writers::AllMark, order, &qemu))
-        };
-        let mut disk = look()?;
-        origins.extend(disk.origin());
-        let files = disk.node.image.files();
-        ensure!(
-            files.len() == 1 || !defined.is_chain_ended,
-            Invalid,
-            "the header of {} names {:?}, which its definition doesn't; it is saved only while its guest runs",
-            defined.target,
-            files[1]
-        );
-        let mut before = stamp_of(&files)?;
-        // An image that is untouched since the parent isn't written to, and goes on with the parent's bitmap.
-        if let Some(old) = disk.old.clone().filter(|old| old.stamp.as_ref() == Some(&before)) {
-            (disk.new.bitmap, disk.new.witness, disk.new.stamp) = (old.bitmap, old.witness, old.stamp);
-            exports.push(disk.export(&line, &disk.node.node_name, Some(&[]))?);
-        } else {
-            // The daemon would go on looking for the list of bitmaps where it was.
-            line.call("blockdev-del", json!({"node-name": disk.node.node_name}))?;
-            let added = (!domain.definition.is_running && add_bitmap(&disk, order)).then_some(disk.new);
-            // The daemon must read the image's tables and bitmaps after the stamp is taken.
-            before = stamp_of(&files)?;
-            disk = look()?;
-            // A device's stamp counts no other machine's writes.
-            disk.has_other_writers = !files.iter().all(|path| path.is_file());
-            // Where none was added the parent's bitmap goes on if it is empty. Otherwise one name would stand for two
-            // states, and an image that went back to a copy from between them would seem unchanged.
-            let empty = disk.trusted().filter(|name| disk.node.bytes_marked_in(name) == Some(0));
-            if let Some(next) = added.or(empty.and(disk.old.clone())) {
-                (disk.new.bitmap, disk.new.witness) = (next.bitmap, next.witness);
-            }
-            disk.new.stamp = (!disk.has_other_writers).then(|| before.clone());
-            let changes = disk.trusted();
-            exports.push(disk.export(
-                &line,
-                &disk.node.node_name,
-                changes.as_ref().map(std::slice::from_ref),
-            )?);
-        }
-        stamps.push((files, before));
+        resting.add(domain, defined)?;
     }
-    ensure!(!exports.is_empty(), Invalid, "the guest has no disk");
-    origin::check_is_same_guest(order, &origins)?;
-    origin::check_is_current(order, &origins)?;
-    let others = domain.definition.other_stores.iter().cloned().chain(domain.definition.unreadable_nvram());
-    let (files, mut unreadable) = domain.files(&order.skipped_disks)?;
-    unreadable.extend(order.without_skipped(others.collect()));
-    let (socket, site) = (scratch.socket(SERVER), origin::site(order, &origins));
-    let moment = Moment { socket, exports, files, unreadable, frozen: Ok(false), site, is_stopped: true };
+    ensure!(!resting.exports.is_empty(), Invalid, "the guest has no disk");
+    origin::check_is_same_guest(order, &resting.origins)?;
+    origin::check_is_current(order, &resting.origins)?;
+    let (site, mut beside) =
+        (origin::site(order, &resting.origins), Beside::of(domain, order, &mut resting)?);
+    beside.unreadable.extend(order.without_skipped(domain.definition.other_stores.clone()));
+    beside.list_internal_snapshots(&resting.exports);
+    let moment =
+        Moment { exports: resting.exports.clone(), beside, frozen: Ok(false), site, is_stopped: true };
     if backup.read(&moment, |_, _| unreachable!("none of these disks is staged"))? {
         let is_at_rest = !domain.definition_now()?.is_running || domain.has_let_go()?;
         ensure!(is_at_rest, Io, "the guest was started during its backup");
-        for (files, before) in stamps {
-            ensure!(stamp_of(&files)? == before, Io, "{:?} changed while it was read", files[0]);
-        }
+        resting.check_unchanged()?;
         // The old bitmap stays until the image next changes, since its removal would move the stamp.
         backup.confirm();
     }
     Ok(())
-}
-
-/// Returns how many there were.
-pub fn drop_bitmaps(domain: &Domain, scratch: &Scratch) -> Result<usize> {
-    ensure!(
-        !domain.definition.is_running,
-        Invalid,
-        "QEMU has closed the paused guest's images; resume it first"
-    );
-    let ((_daemon, line), mut count) = (start_daemon(scratch)?, 0);
-    for defined in &domain.definition.disks {
-        let node = open(domain, &line, defined)?;
-        line.call("blockdev-del", json!({"node-name": node.node_name}))?;
-        let path = node.image.path();
-        ensure!(
-            node.bitmaps_of_cairn().next().is_none() || is_ours_alone(&path),
-            Invalid,
-            "another machine or program may be using {path:?}; run this where the guest is running. If it runs nowhere, \
-             you can also run `qemu-img bitmap --remove` on that image for each of: {}",
-            Vec::from_iter(node.bitmaps_of_cairn()).join(", ")
-        );
-        node.bitmaps_of_cairn().try_for_each(|name| change_bitmap(&node, &["--remove"], name))?;
-        count += node.count_bitmaps_of_cairn();
-    }
-    Ok(count)
 }

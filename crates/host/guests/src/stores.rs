@@ -41,6 +41,10 @@ impl Unreadable {
             .then(|| Self { name: id.unwrap_or(kind).into(), kind: format!("a device of the type {kind}") })
     }
 
+    pub fn because(name: &str, kind: &str, cause: cairn_core::Error) -> Self {
+        Self { name: name.into(), kind: format!("{kind} ({cause})") }
+    }
+
     pub fn foreign_tpm() -> Self {
         Self { name: tpm::NAME.into(), kind: "a TPM whose state libvirt doesn't keep".into() }
     }

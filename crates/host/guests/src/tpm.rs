@@ -4,17 +4,15 @@
 
 use std::{
     fs::{self, DirBuilder, File},
-    io::{self, Seek, Write},
-    os::{
-        fd::AsFd,
-        unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown, lchown},
-    },
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown, lchown},
     path::{Path, PathBuf},
 };
 
-use cairn_core::{Context, Result, ensure, error};
+use cairn_core::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use crate::{tools, virsh::Virsh};
+use crate::{folders, tools, virsh::Virsh};
 
 /// Of its file in a snapshot, and for `--skip-disk`.
 pub const NAME: &str = "tpm";
@@ -44,27 +42,23 @@ fn names(is_version_1: bool) -> (&'static str, &'static str) {
     if is_version_1 { ("tpm1.2", "tpm-00.permall") } else { ("tpm2", "tpm2-00.permall") }
 }
 
-/// The folder with the TPMs of all guests.
-///
-/// No command names it, and it depends on how libvirt was built and started. But it lies beside the one with the guests'
-/// private folders, which the command line of any guest shows.
-fn folder(virsh: &Virsh) -> Result<PathBuf> {
-    let command_line = |kind: &str| {
-        let mut xml = tools::capture()?;
-        write!(
-            xml,
-            "<domain type='{kind}'><name>cairn</name><memory>65536</memory><os><type>hvm</type></os></domain>"
-        )?;
-        xml.rewind()?;
-        virsh.run_alone(&["domxml-to-native", "qemu-argv", "/dev/stdin"], Some(xml.as_fd()))
-    };
-    let line = command_line("qemu").or_else(|_| command_line("kvm"))?;
-    let key = line
-        .split_once("/master-key.aes")
-        .and_then(|(before, _)| before.rsplit_once(r#""file":""#).or(before.rsplit_once("file=")));
-    let above =
-        key.and_then(|(_, private)| Path::new(private).ancestors().nth(2)).filter(|it| it.is_absolute());
-    above.map(|it| it.join("swtpm")).ok_or_else(|| error!(Io, "libvirt doesn't say where it keeps its files"))
+/// The folder with the TPMs of all guests lies beside the one with their private folders.
+fn all_beside(of_guests: &Path) -> PathBuf {
+    of_guests.with_file_name("swtpm")
+}
+
+/// Fails unless that folder is libvirt's own, or would be once it is made. A container may have only its socket, or only
+/// some of its folders.
+fn all_in_sight(virsh: &Virsh) -> Result<PathBuf> {
+    let uri = virsh.run(&["uri"])?;
+    ensure!(uri.contains(":///"), Invalid, "{} is another machine's libvirt", uri.trim());
+    let of_guests = folders::of_guests(virsh)?;
+    let all = all_beside(&of_guests);
+    let mount_of =
+        |path: &Path| statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok().map(|it| it.stx_mnt_id);
+    let is_whole = mount_of(&of_guests).is_some_and(|id| Some(id) == of_guests.parent().and_then(mount_of));
+    ensure!(all.is_dir() || is_whole, NotFound, "libvirt's folder {all:?} is out of sight");
+    Ok(all)
 }
 
 impl Tpm {
@@ -72,7 +66,10 @@ impl Tpm {
     pub fn locate(&self, virsh: &Virsh, uuid: &str) -> Result<(PathBuf, PathBuf)> {
         let (version, file) = names(self.is_version_1);
         Ok(match &self.source {
-            Source::Libvirt => folder(virsh).map(|all| (all.join(uuid).join(version).join(file), all))?,
+            Source::Libvirt => {
+                let all = all_beside(&folders::of_guests(virsh)?);
+                (all.join(uuid).join(version).join(file), all)
+            }
             Source::Folder(own) => (own.join(file), own.clone()),
             Source::File(path) => (path.clone(), path.parent().unwrap_or(path).into()),
         })
@@ -83,7 +80,7 @@ impl Tpm {
 pub fn offer(uri: &Option<String>, uuid: &str, is_version_1: bool, state: &[u8]) -> Result<Offered> {
     let is_plain = uuid.len() == 36 && uuid.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
     ensure!(is_plain, Invalid, "{uuid:?} is no UUID");
-    let (all, (version, name)) = (folder(&Virsh::new(uri))?, names(is_version_1));
+    let (all, (version, name)) = (all_in_sight(&Virsh::new(uri))?, names(is_version_1));
     let own = all.join(uuid).join(version);
     let (path, draft) = (own.join(name), own.join(format!("cairn-{}", tools::random())));
     let put = || -> io::Result<Offered> {

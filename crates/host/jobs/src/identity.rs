@@ -161,9 +161,9 @@ fn describe(run: &Run<'_>, env: &Env, keys: &HostKeys, paths: Vec<Vec<u8>>) -> R
         .iter()
         .map(|path| std::path::absolute(path).context(|| format!("can't find {path:?}")));
     let skipped_disks = match &run.job.input {
-        Input::Guest(guest, holding) => Vec::from_iter(
-            holding.skipped_disks.iter().map(|disk| Ok(format!("/{}/{disk}.raw", guest.name).into())),
-        ),
+        Input::Guest(guest, holding) => Vec::from_iter(holding.skipped_disks.iter().flat_map(|store| {
+            ["", ".raw"].map(|suffix| Ok(format!("/{}/{store}{suffix}", guest.name).into()))
+        })),
         _ => Vec::new(),
     };
     let everything = given.allow_empty.then(|| Ok("/".into()));

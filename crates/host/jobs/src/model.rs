@@ -64,6 +64,8 @@ pub struct Files {
 pub struct Snapshot {
     /// The room for changes in a snapshot of LVM that isn't thin.
     pub size_bytes: Option<u64>,
+    /// The mounts at and below these paths needn't match the snapshots.
+    pub read_live: Vec<PathBuf>,
     pub after: Vec<Script>,
 }
 

@@ -174,13 +174,15 @@ impl Night<'_> {
             listener.job_ended(&outcome);
             outcomes.push(outcome);
         }
-        let missed = self.timetable.as_mut().map(|timetable| timetable.missed(all_jobs, &start, &Zoned::now()));
+        let missed =
+            self.timetable.as_mut().map(|timetable| timetable.missed(all_jobs, &start, &Zoned::now()));
         for job in missed.unwrap_or_default() {
             if outcomes.iter().all(|outcome| outcome.job != job.label()) {
                 listener.job_begins(job.label());
                 let note = Note::of(runner, &job, None);
                 note.write(&note.read().overtaken(run_began));
-                let cause = error!(OutOfTime, "not run, as other jobs took all of its hours; give it longer ones");
+                let cause =
+                    error!(OutOfTime, "not run, as other jobs took all of its hours; give it longer ones");
                 let outcome = skip(&job, Ending::OutOfTime, cause).await;
                 listener.job_ended(&outcome);
                 outcomes.push(outcome);

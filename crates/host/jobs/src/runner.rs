@@ -216,6 +216,7 @@ impl Run<'_> {
                 let (paths, plan) =
                     (self.paths(), move |paths: Vec<_>| Ok((Plan::draw(&paths, &filter)?, filter)));
                 let (plan, returned) = self.on_a_thread(move || plan(paths), stop).await?;
+                let plan = plan.accepting_live(&snapshot.read_live);
                 (stand_ins, filter) = (snapshots.make(plan, snapshot.size_bytes)?, returned);
             }
             Ok(Some((files, filter, stand_ins)))

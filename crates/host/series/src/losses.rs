@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use cairn_content::report::path_hash;
+use cairn_content::{image::STATE_FILES, report::path_hash};
 use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::{
     series::{Hold, Loss, Part, Totals},
@@ -86,6 +86,9 @@ impl Survey {
         let Some(before) = &self.before else { return Judgement::default() };
         let (judge, hold) = (Judge::new(self, before), Hold { snapshot: before.id, since: now });
         let mut losses = before.private.contents.losses.clone();
+        let lost_state = BTreeSet::from_iter(
+            losses.iter().filter(|it| is_state(it)).map(|it| (it.path.clone(), it.hold.snapshot)),
+        );
         losses.extend(self.bypassed.iter().flat_map(|past| possible_losses(past, before, now)));
         losses.retain_mut(|loss| match &self.folder_of_disks {
             _ if loss.had == Loss::UNNAMED => true,
@@ -93,6 +96,12 @@ impl Survey {
             Some(folder) if folder == as_path(&loss.path) => {
                 loss.has = saved;
                 saved.has_fallen_from(loss.had)
+            }
+            Some(_) if lost_state.contains(&(loss.path.clone(), loss.hold.snapshot)) => {
+                // It follows the guest to a new name.
+                judge.still_lacks(loss);
+                loss.has = Totals::default();
+                true
             }
             _ => judge.still_lacks(loss),
         });
@@ -296,6 +305,11 @@ impl<'a> Judge<'a> {
             judgement.has_declined = true;
         }
     }
+}
+
+/// A guest's new TPM, or its new UEFI variables, make up for nothing.
+fn is_state(loss: &Loss) -> bool {
+    loss.has.files == 0 && STATE_FILES.iter().any(|name| as_path(&loss.path).ends_with(name))
 }
 
 /// A loss for each lasting part of a snapshot, as if nothing were left of it. A backup that began later may have accepted that,

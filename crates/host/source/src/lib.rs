@@ -14,6 +14,7 @@ pub mod device_writes;
 pub mod filter;
 pub mod guarded;
 pub mod inspect;
+pub mod live;
 pub mod mounts;
 pub mod own_keys;
 pub mod page_cache;

@@ -43,6 +43,8 @@ pub struct StandIns {
     pub doubts: Option<Arc<Doubts>>,
     /// The devices of the snapshots that `doubts` has found broken. What was read there gets no stamp that counts.
     pub broken: Arc<Mutex<BTreeSet<u64>>>,
+    /// Set if a mount that is read live must match the snapshots. `doubts` then asks it.
+    pub live: Option<Arc<crate::live::LiveMounts>>,
 }
 
 pub type Doubts = dyn Fn() -> Vec<(PathBuf, cairn_core::Error)> + Send + Sync;

@@ -5,7 +5,8 @@
 //!
 //! A volume is found by its device number. Its snapshot is read-only, and is never offered in its origin's place. A
 //! writable snapshot is never removed. A snapshot that endangers the host's writes is given up. A snapshot counts only
-//! if it shows what is mounted. A named path that wasn't read from a sound snapshot is a flaw.
+//! if it shows what is mounted. A named path that wasn't read from a sound snapshot is a flaw. So is a mount
+//! below it that was read live and has changed since the snapshots, unless the job accepts that.
 
 #![forbid(unsafe_code)]
 
@@ -30,6 +31,7 @@ use std::{
 use cairn_changes::Sources;
 use cairn_core::{Context, Error, Result, envelope, error};
 use cairn_source::{
+    live::{LiveMounts, await_next_step},
     stand_ins::{Held, StandIns},
     trust::Clock,
     watch::{self, Mark},
@@ -93,6 +95,8 @@ impl Snapshots {
     /// What can't have a snapshot is read live. That is a flaw of the backup if it was named, or if its snapshot is only
     /// in doubt. This fails if there is neither a snapshot nor such a doubt.
     pub fn make(&mut self, Plan { named, inner }: Plan, size_bytes: Option<u64>) -> Result<StandIns> {
+        let with_data = inner.values().filter(|part| part.holds_data);
+        let before_snapshots = with_data.map(|part| part.may_be_coarse).max().map(await_next_step);
         let (mut stand_ins, before) = (StandIns::default(), Clock::default());
         let mut is_any_in_doubt = false;
         let mut in_snapshot = |stand_ins: &mut StandIns, path: &Path, real: &Path, within: Within| {
@@ -126,13 +130,16 @@ impl Snapshots {
                 }
             }
         }
-        for (path, Part { real, within, mount }) in inner {
+        let mut must_hold_still = BTreeMap::from_iter(named_paths.iter().map(|path| (path.clone(), false)));
+        for (path, Part { real, within, mount, holds_data, .. }) in inner {
             let frozen = within.and_then(|within| {
                 let doubt = within.doubt.clone().filter(|_| !named_paths.contains(&path));
                 wrongly_live.extend(doubt.map(|doubt| (path.clone(), doubt)));
                 let frozen = in_snapshot(&mut stand_ins, &path, &real, within);
                 frozen.inspect_err(|cause| plan::warn_of_live(&real, cause)).ok()
             });
+            let is_flaw_already = wrongly_live.last().is_some_and(|(flawed, _)| *flawed == path);
+            must_hold_still.entry(path.clone()).or_insert(holds_data && frozen.is_none() && !is_flaw_already);
             let needs_stand_in = lies_in_snapshot(&is_frozen, &path);
             is_frozen.entry(path.clone()).or_insert(frozen.is_some());
             match frozen.map(Ok).or_else(|| needs_stand_in.then(|| live(&real))) {
@@ -152,7 +159,13 @@ impl Snapshots {
         });
         let watched = Vec::from_iter(watched);
         let broken = stand_ins.broken.clone();
-        stand_ins.doubts = Some(Arc::new(move || doubts(&wrongly_live, &watched, &mut broken.lock())));
+        let since = before_snapshots.filter(|_| must_hold_still.values().any(|&must| must));
+        let live = since.map(|since| Arc::new(LiveMounts::new(since, must_hold_still)));
+        stand_ins.live.clone_from(&live);
+        stand_ins.doubts = Some(Arc::new(move || {
+            let changed = live.iter().flat_map(|live| live.changed()).map(changed_since_snapshots);
+            doubts(&wrongly_live, &watched, &mut broken.lock()).into_iter().chain(changed).collect()
+        }));
         self.watch_room(&named_paths)?;
         Ok(stand_ins)
     }
@@ -251,6 +264,15 @@ fn live(real: &Path) -> Result<Held> {
     btrfs::open_real(folder)
         .map(|folder| Held::named(folder, name))
         .context(|| format!("can't find {real:?}"))
+}
+
+fn changed_since_snapshots((mount, path): (PathBuf, PathBuf)) -> (PathBuf, Error) {
+    let cause = error!(
+        Io,
+        "it can't have a snapshot, and {path:?} has changed since the others were made, so their files may not match; \
+         move it to LVM, Btrfs or ZFS, or add it to the job's `read_live` if they needn't"
+    );
+    (mount, cause)
 }
 
 /// The paths that weren't read from a sound snapshot. The errors of reads would not do: they name no cause, and a file

@@ -44,6 +44,10 @@ pub(crate) struct Part {
     pub within: Option<Within>,
     /// Set if it is a mount point below a named folder.
     pub mount: Option<Mount>,
+    /// Whether its files may belong with those of other volumes. Scratch space and containers' roots don't.
+    pub holds_data: bool,
+    /// Whether it may stamp its files in whole seconds.
+    pub may_be_coarse: bool,
 }
 
 pub(crate) struct Within {
@@ -67,6 +71,15 @@ impl Plan {
         let paths = real_paths(paths, filter, &mounts)?;
         wake_automounters(&paths, filter, &mounts);
         Self::among(&paths, filter, &Table::read())
+    }
+
+    /// The mounts at and below these paths may change while they are read live.
+    pub fn accepting_live(mut self, paths: &[PathBuf]) -> Self {
+        for (saved_as, part) in &mut self.inner {
+            part.holds_data &=
+                !paths.iter().any(|path| saved_as.starts_with(path) || part.real.starts_with(path));
+        }
+        self
     }
 
     fn among(paths: &[PathBuf], filter: &Filter, table: &Table) -> Result<Self> {
@@ -119,7 +132,17 @@ impl Plan {
                     has_server: row.has_server(),
                     is_left_out,
                 });
-                let part = inner.entry(saved_as).or_insert(Part { real: found, within: None, mount });
+                let part = inner.entry(saved_as).or_insert(Part {
+                    real: found,
+                    within: None,
+                    mount,
+                    holds_data: false,
+                    may_be_coarse: false,
+                });
+                part.holds_data |= has_files && row.role() == Role::Data && row.kind != "autofs";
+                part.may_be_coarse |= part.holds_data
+                    && !matches!(&*row.kind, "btrfs" | "zfs")
+                    && (row.has_server() || part.real.metadata().is_ok_and(|top| top.ctime_nsec() == 0));
                 part.within = part.within.take().or(within);
             }
         }

@@ -222,6 +222,9 @@ impl<'a> Worker<'_, 'a> {
             // Its entry will have a stamp under which it wasn't listed.
             self.moves.note_disturbed(&folder);
         }
+        if let Some(live) = self.stages.trust.live.as_ref().filter(|_| standing.is_wanted) {
+            live.note(folder.status.stamp.ctime, || folder.path());
+        }
         if is_listed {
             self.moves.crossings.note_listed(self.stages, &folder, standing);
             let held_still = changes_show && folder.status.stamp == before.stamp;

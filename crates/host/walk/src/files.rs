@@ -80,6 +80,9 @@ impl<'a> Worker<'_, 'a> {
 
     /// Notes what a later look needs, to tell whether the file has moved.
     fn note_saved(&self, folder: &Arc<Folder>, status: &Status, entry: &Entry) {
+        if let Some(live) = &self.stages.trust.live {
+            live.note(status.stamp.ctime, || folder.path_of(&entry.name));
+        }
         if entry.stamp.is_none() {
             self.moves.note_unstamped(folder, &entry.name, status.stamp);
         }

@@ -7,6 +7,7 @@ mod databases;
 mod endings;
 mod following;
 mod frozen_share;
+mod live_mounts;
 mod shares;
 mod subvolumes;
 mod timer;

@@ -11,7 +11,8 @@ use super::Host;
 /// `archive` moves the host's clock on by two hours, which is past the hours of `shop`.
 fn overtake(every: &str, options: &[&str]) -> Result<()> {
     let host = Host::new()?;
-    let hour = |from_now| (Timestamp::now() + SignedDuration::from_hours(from_now)).strftime("%T").to_string();
+    let hour =
+        |from_now| (Timestamp::now() + SignedDuration::from_hours(from_now)).strftime("%T").to_string();
     host.write_jobs(&format!(
         "[[job]]\nname = 'archive'\npaths = ['$W/jobs.toml']\nafter = 'mv $W/later $W/clock'\n{every}\n\
          [[job]]\nname = 'shop'\npaths = ['$W/jobs.toml']\nhours = '{}-{}'\n{every}",
@@ -21,8 +22,14 @@ fn overtake(every: &str, options: &[&str]) -> Result<()> {
     let day = |number: u32| {
         host.sh(&format!("echo +{}h >clock; echo +{}h >later", 24 * number, 24 * number + 2))?;
         let mut run = host.command(options);
-        run.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME_TIMESTAMP_FILE", host.path("clock"));
-        run.envs([("DONT_FAKE_MONOTONIC", "1"), ("FAKETIME_NO_CACHE", "1"), ("NO_FAKE_STAT", "1"), ("TZ", "UTC")]);
+        run.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
+            .env("FAKETIME_TIMESTAMP_FILE", host.path("clock"));
+        run.envs([
+            ("DONT_FAKE_MONOTONIC", "1"),
+            ("FAKETIME_NO_CACHE", "1"),
+            ("NO_FAKE_STAT", "1"),
+            ("TZ", "UTC"),
+        ]);
         let ended = run.stdin(Stdio::null()).output()?;
         let outcomes: Vec<Value> = serde_json::from_slice(&ended.stdout)?;
         let told = outcomes.iter().map(|it| format!("{} {}", it["job"], it["result"]).replace('"', ""));

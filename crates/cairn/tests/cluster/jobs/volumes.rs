@@ -84,7 +84,9 @@ fn a_file_that_moves_from_a_live_disk_to_a_volume_after_its_snapshot_is_named() 
         host.sh("cd disk; echo one >live/upload; echo two >twin; touch -d 2021-01-01 live/upload twin")?;
         let job =
             "[[job]]\nname = 'volume'\npaths = ['$W/disk']\nsnapshot = true\noptions = ['--exclude=junk']";
-        host.write_jobs(&format!("{job}\nafter_snapshot = 'cd $W/disk; {script}'"))?;
+        host.write_jobs(&format!(
+            "{job}\nread_live = ['$W/disk/live']\nafter_snapshot = 'cd $W/disk; {script}'"
+        ))?;
         host.run(&[], code)
     };
     run("mv live/upload junk; echo new >done/new; cp -p old done; mv old done/renamed", 0)?;

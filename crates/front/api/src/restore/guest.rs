@@ -2,9 +2,9 @@
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, sync::Arc};
 
-use cairn_core::{Result, SnapshotId, ensure, error, escape};
+use cairn_core::{ErrorCode, Result, SnapshotId, ensure, error, escape};
 use cairn_format::tree::{Entry, Kind};
-use cairn_guests::Offered;
+use cairn_guests::{INTERNAL_SNAPSHOTS, Offered};
 pub use cairn_restore::Format;
 use cairn_restore::{Definition, NewFile, Progress, read_small, restore_disks};
 use cairn_snapshot::read::{Depth, Pinned, SnapshotPath, Step, Tree, Walk};
@@ -19,7 +19,7 @@ use crate::{
 
 /// A saved disk's name ends in this.
 const SAVED_SUFFIX: &[u8] = b".raw";
-/// The definition's name while libvirt has the guest's old memory, so that no script loads it and starts the guest.
+/// The definition's name while libvirt may have the guest's old memory, so that no script loads it and starts the guest.
 const WITHHELD: &str = "definition.xml.withheld";
 const TPM: &[u8] = b"tpm";
 
@@ -74,8 +74,8 @@ async fn restore_pinned(
     let saved = files_in(&pinned.tree, &request.guest).await?;
     let definition = request.definition_among(call, pinned, &saved).await?;
     let mut files = request.choose(saved, &definition)?;
-    let sleeper = definition.uuid.as_deref().filter(|uuid| request.is_asleep(call, uuid));
-    for file in files.iter_mut().filter(|file| sleeper.is_some() && file.name == Definition::FILE_NAME) {
+    let memory = definition.uuid.as_deref().and_then(|uuid| request.old_memory(uuid));
+    for file in files.iter_mut().filter(|file| memory.is_some() && file.name == Definition::FILE_NAME) {
         file.name = WITHHELD.into();
     }
     let progress = Arc::<Progress>::default();
@@ -91,18 +91,13 @@ async fn restore_pinned(
     changes.into_iter().for_each(|change| call.warn(Topic::GuestChanged, change));
     name_decrypted(call, pinned, &definition, &files);
     request.put_back_tpm(call, pinned, &definition, &files).await;
-    if let Some(uuid) = sleeper {
+    request.name_internal_snapshots(call, pinned, &files).await;
+    if let Some(memory) = memory {
         let next = match request.disks.is_empty() {
             true => format!("`virsh define` {:?}", request.target.join(WITHHELD)),
             false => "give it the restored disks".into(),
         };
-        call.doubt(
-            Topic::GuestChanged,
-            format!(
-                "libvirt has saved this guest's memory, so its next start would go on from that, and not boot the restored disks. \
-                 Start it and shut it down, or discard that memory with `virsh managedsave-remove {uuid}`; then {next}"
-            ),
-        );
+        call.doubt(Topic::GuestChanged, format!("{memory}; then {next}"));
     }
     let describe = |NewFile { entry, name, format }| RestoredFile {
         path: request.target.join(OsStr::from_bytes(&name)).into_os_string().into_encoded_bytes(),
@@ -150,15 +145,29 @@ impl Request {
         }
     }
 
-    /// A machine without libvirt must be able to restore a guest too, so silence only gets a warning.
-    fn is_asleep(&self, call: &Call, uuid: &str) -> bool {
-        cairn_guests::has_saved_memory(&self.uri, uuid).unwrap_or_else(|cause| {
-            call.warn(
-                Topic::GuestChanged,
-                format!("can't tell whether libvirt has saved this guest's memory ({cause}); start it with `virsh start --force-boot`"),
-            );
-            false
-        })
+    /// What to do first, unless the guest is known to have no saved memory. A machine without `virsh` can't wake any.
+    fn old_memory(&self, uuid: &str) -> Option<String> {
+        let discard = format!("discard that memory with `virsh managedsave-remove {uuid}`");
+        match cairn_guests::has_saved_memory(&self.uri, uuid) {
+            Ok(false) => None,
+            Ok(true) => Some(format!(
+                "libvirt has saved this guest's memory, so its next start would go on from that, and not boot the restored disks. \
+                 Start it and shut it down, or {discard}"
+            )),
+            Err(cause) if cause.code == ErrorCode::NoSuchFile => None,
+            Err(cause) => Some(format!(
+                "can't tell whether libvirt has saved this guest's memory ({cause}). If it has, the guest wouldn't boot the \
+                 restored disks, so {discard}"
+            )),
+        }
+    }
+
+    async fn name_internal_snapshots(&self, call: &Call, pinned: &Pinned, files: &[NewFile]) {
+        let Some(file) = files.iter().find(|file| file.name == INTERNAL_SNAPSHOTS.as_bytes()) else { return };
+        let list =
+            read_small(&pinned.tree, &self.guest, &file.entry).await.ok().flatten().unwrap_or_default();
+        let list = Vec::from_iter(list.trim_ascii_end().split(|&byte| byte == b'\n').map(escape)).join(", ");
+        call.warn(Topic::GuestChanged, format!("the guest's internal snapshots weren't saved ({list})"));
     }
 
     async fn put_back_tpm(&self, call: &Call, pinned: &Pinned, definition: &Definition, files: &[NewFile]) {

@@ -165,9 +165,7 @@ impl Source {
                 let before = images.weigh_parents(stages, folder, |path| !survey.knows(path));
                 let walked = walk::save_folder(stages, folder, images.save(stages, folder)?);
                 conclude(&walked, stages, survey)?;
-                let now =
-                    images.reports().into_iter().map(|disk| (folder.join(disk.name), disk.bytes_of_data));
-                survey.weigh_disks(folder, [before, now.collect()]);
+                survey.weigh_disks(folder, [before, images.weights(folder)]);
                 Ok(walked.root)
             }
         }

@@ -29,6 +29,7 @@ mod wear;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::OsStr,
+    fs::File,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     pin::Pin,
@@ -39,7 +40,7 @@ use cairn_core::{Context, Error, Level, Result, SourceId, ensure};
 use cairn_format::{
     keys::HostKeys,
     snapshot::{Details, Private, Public, SavedDisk},
-    tree::{Extent, Kind},
+    tree::{Content, Extent, Kind},
 };
 use cairn_ledger_client::LedgerClient;
 pub use cairn_nbd::client::Address;
@@ -60,6 +61,9 @@ use crate::{report::Flaw, stages::Stages, totals::Finder};
 const MAX_NOTE_BYTES: usize = 1024;
 /// Of a qcow2 image.
 const LARGEST_CLUSTER_BYTES: u64 = 2 << 20;
+
+/// The small files in which a guest keeps state. Once one is lost, the one that takes its place has other keys.
+pub const STATE_FILES: [&str; 3] = ["firmware", "nvram", "tpm"];
 
 /// Whoever holds the disks still. Its calls may block.
 pub trait Disks: Send + Sync {
@@ -110,6 +114,8 @@ pub struct Moment {
     pub disks: Vec<Disk>,
     /// The names and contents of small files.
     pub files: Vec<(String, Vec<u8>)>,
+    /// The names of larger ones, and where they are read.
+    pub large_files: Vec<(String, PathBuf)>,
     /// The name of each store that can't be read, and what it is. Each is a flaw.
     pub unreadable: Vec<(String, String)>,
     /// Why the guest's agent didn't freeze its file systems. That is a flaw too.
@@ -153,6 +159,8 @@ pub struct Outset {
 #[derive(Clone, Default)]
 struct Saved {
     disks: Vec<(SavedDisk, DiskReport)>,
+    /// The size of each of the [`STATE_FILES`] that the guest has.
+    state: Vec<(String, u64)>,
     encrypted: Vec<String>,
     whereabouts: Option<Whereabouts>,
 }
@@ -176,6 +184,13 @@ impl Images {
         self.saved.lock().disks.iter().map(|(_, report)| report.clone()).collect()
     }
 
+    /// The bytes of data of each disk and each of the [`STATE_FILES`], by their paths in `folder`.
+    pub fn weights(&self, folder: &Path) -> Vec<(PathBuf, u64)> {
+        let Saved { disks, state, .. } = &*self.saved.lock();
+        let disks = disks.iter().map(|(_, report)| (folder.join(&report.name), report.bytes_of_data));
+        disks.chain(state.iter().map(|(name, bytes)| (folder.join(name), *bytes))).collect()
+    }
+
     pub fn saved_disks(&self) -> Vec<SavedDisk> {
         self.saved.lock().disks.iter().map(|(disk, _)| disk.clone()).collect()
     }
@@ -188,7 +203,7 @@ impl Images {
         opened: Opened<'_>,
         (public, private): (&mut Public, &mut Private),
     ) -> Result<()> {
-        let Saved { disks, encrypted, whereabouts } = self.saved.lock().clone();
+        let Saved { disks, encrypted, whereabouts, .. } = self.saved.lock().clone();
         let has_bitmaps = disks.iter().all(|(_, report)| report.read_whole.is_none());
         private.disks = self.saved_disks();
         if let Some(found) = whereabouts.filter(|_| level >= Level::SEVENTH) {
@@ -198,14 +213,20 @@ impl Images {
         Ok(())
     }
 
-    /// The bytes of data of those of the parent's disks that are `wanted`, by the paths that they have in `folder`. Call it before [`Self::save`].
+    /// The [`Self::weights`] of those of the parent's files that are `wanted`. Call it before [`Self::save`].
     pub fn weigh_parents(
         &self,
         stages: &Stages,
         folder: &Path,
         wanted: impl Fn(&Path) -> bool,
     ) -> Vec<(PathBuf, u64)> {
-        let Some((details, private)) = &self.outset.lock().parent else { return Vec::new() };
+        let outset = self.outset.lock();
+        let Some((details, private)) = &outset.parent else { return Vec::new() };
+        let is_wanted =
+            |name: &&str| wanted(&folder.join(name)) && private.disks.iter().all(|it| it.name != *name);
+        let state = STATE_FILES.into_iter().filter(is_wanted);
+        let state =
+            state.filter_map(|name| Some((folder.join(name), outset.earlier_state_bytes(stages, name)?)));
         let disks = private.disks.iter().filter(|disk| wanted(&folder.join(&disk.name)));
         let weigh = |SavedDisk { name, .. }: &SavedDisk| {
             (
@@ -213,7 +234,7 @@ impl Images {
                 OldImage::new(stages.parent, image_in(stages, details, name).flatten()).estimate_data(),
             )
         };
-        disks.map(weigh).collect()
+        disks.map(weigh).chain(state).collect()
     }
 
     /// Returns the entries of `folder`, sorted by name.
@@ -285,10 +306,26 @@ impl Images {
         for (name, bytes) in &moment.files {
             entries.insert(name, stages.reader.read_stream(&mut outbox, None, &mut &bytes[..], false)?);
         }
+        for (name, path) in &moment.large_files {
+            let read = File::open(path)
+                .and_then(|mut file| stages.reader.read_stream(&mut outbox, None, &mut file, false));
+            entries.insert(name, read.context(|| format!("can't read {path:?}"))?);
+        }
+        let weigh_state = |name: &str| match moment.files.iter().find(|(saved, _)| saved == name) {
+            Some((_, bytes)) => Some(bytes.len() as u64),
+            // One that can't be read tonight is a flaw, and not yet lost.
+            None if moment.unreadable.iter().any(|(store, _)| store == name) => {
+                outset.earlier_state_bytes(stages, name)
+            }
+            None => None,
+        };
+        let state =
+            STATE_FILES.into_iter().filter_map(|name| Some((name.into(), weigh_state(name)?))).collect();
         stages.report.count(entries.len() as u64, 0);
         let encrypted =
             moment.disks.iter().filter(|disk| disk.is_encrypted).map(|disk| disk.name.clone()).collect();
-        *self.saved.lock() = Saved { disks: saved, encrypted, whereabouts: moment.whereabouts.clone() };
+        *self.saved.lock() =
+            Saved { disks: saved, state, encrypted, whereabouts: moment.whereabouts.clone() };
         Ok(entries.into_iter().map(|(name, content)| (name.as_bytes().into(), Kind::File(content))).collect())
     }
 }
@@ -296,7 +333,9 @@ impl Images {
 impl Moment {
     fn check(&self) -> Result<()> {
         let mut names = BTreeSet::new();
-        for name in self.disks.iter().map(|disk| &disk.name).chain(self.files.iter().map(|(name, _)| name)) {
+        let files =
+            self.files.iter().map(|(name, _)| name).chain(self.large_files.iter().map(|(name, _)| name));
+        for name in self.disks.iter().map(|disk| &disk.name).chain(files) {
             let is_plain = Path::new(name).file_name() == Some(name.as_ref()) && !name.contains('\0');
             ensure!(
                 is_plain && names.insert(name),
@@ -317,6 +356,12 @@ impl Outset {
         Some(private.contents.parts.iter().find(|part| part.path == path)?.totals?.bytes)
     }
 
+    /// The records of 0.7.0 have no part for such a file.
+    fn earlier_state_bytes(&self, stages: &Stages, name: &str) -> Option<u64> {
+        self.earlier_data_bytes(name)
+            .or_else(|| Some(file_in(stages, &self.parent.as_ref()?.0, name)?.size()))
+    }
+
     fn earlier(&self, stages: &Stages, name: &str) -> Result<Option<Extent>, Reason> {
         let absence = if self.is_forced { Reason::Forced } else { Reason::NoParent };
         let (details, private) =
@@ -330,10 +375,14 @@ impl Outset {
 }
 
 /// `None` if the `parent` can't be read. Its folder had another name if the guest has been renamed.
-fn image_in(stages: &Stages, parent: &Details, name: &str) -> Option<Option<Extent>> {
+fn file_in(stages: &Stages, parent: &Details, name: &str) -> Option<Content> {
     let path = PathBuf::from(OsStr::from_bytes(parent.paths.first()?)).join(name);
     match Finder::new(parent.root).find(&|node| stages.parent.old_node(node), &path)?? {
-        Kind::File(content) => Some(content.extent()),
+        Kind::File(content) => Some(content),
         _ => None,
     }
+}
+
+fn image_in(stages: &Stages, parent: &Details, name: &str) -> Option<Option<Extent>> {
+    file_in(stages, parent, name).map(|content| content.extent())
 }

@@ -64,6 +64,7 @@ struct Written {
     /// files that must match each other, such as a database's. See `journal/volume-snapshots.md`.
     snapshot: bool,
     snapshot_size: Text,
+    read_live: Texts,
     after_snapshot: Commands,
     dump: Commands,
     dump_timeout: Text,
@@ -163,11 +164,14 @@ impl Written {
         )?;
         if self.snapshot {
             let size_bytes = value(&self.snapshot_size, cairn_units::parse_bytes)?;
-            files.snapshot =
-                Some(Snapshot { size_bytes, after: scripts("after_snapshot", &self.after_snapshot)? });
+            files.snapshot = Some(Snapshot {
+                size_bytes,
+                read_live: each(&self.read_live, whole_path)?,
+                after: scripts("after_snapshot", &self.after_snapshot)?,
+            });
         } else {
             refuse(
-                spans(&self.snapshot_size).chain(spans(&self.after_snapshot)),
+                spans(&self.snapshot_size).chain(spans(&self.read_live)).chain(spans(&self.after_snapshot)),
                 "this needs `snapshot = true`",
             )?;
         }

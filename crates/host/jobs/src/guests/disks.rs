@@ -54,24 +54,22 @@ impl Disks for GuestsDisks {
         let moment = self.keeper.lock().insert(keeper).moment()?;
         *self.was_frozen.lock() = moment.frozen == Ok(true);
         futures::executor::block_on(self.env.step("guest.held"));
-        let disk =
-            |Export { file_name, name, bitmap, note, cluster_bytes, is_staged, may_change, is_encrypted }| {
-                Disk {
-                    name: file_name,
-                    address: Address::unix(&moment.socket, name),
-                    bitmap,
-                    note,
-                    cluster_bytes,
-                    is_staged,
-                    takes_two_clients: true,
-                    may_change,
-                    is_encrypted,
-                }
-            };
+        let disk = |export: Export| Disk {
+            name: export.file_name,
+            address: Address::unix(&export.socket, export.name),
+            bitmap: export.bitmap,
+            note: export.note,
+            cluster_bytes: export.cluster_bytes,
+            is_staged: export.is_staged,
+            takes_two_clients: true,
+            may_change: export.may_change,
+            is_encrypted: export.is_encrypted,
+        };
         Ok(Moment {
             disks: moment.exports.into_iter().map(disk).collect(),
-            files: Vec::from_iter(moment.files),
-            unreadable: moment.unreadable.into_iter().map(|store| (store.name, store.kind)).collect(),
+            files: Vec::from_iter(moment.beside.files),
+            large_files: Vec::from_iter(moment.beside.boot_files),
+            unreadable: moment.beside.unreadable.into_iter().map(|store| (store.name, store.kind)).collect(),
             failed_freeze: moment.frozen.err(),
             whereabouts: Some(Whereabouts { site: moment.site, is_stopped: moment.is_stopped }),
         })

@@ -93,7 +93,8 @@ impl Runner<'_> {
         let needs = notes.iter().map(|note| note.read().need(Timestamp::now())).collect();
         let (each, numbers) = (Job { options, ..job.clone() }, futures::stream::iter(0..found.len()));
         let window = &Window { runner: self, each, guests, found, notes, needs, lanes, began, stop };
-        let turns: Vec<_> = numbers.map(|number| window.save(number)).buffer_unordered(AT_ONCE).collect().await;
+        let turns: Vec<_> =
+            numbers.map(|number| window.save(number)).buffer_unordered(AT_ONCE).collect().await;
         let all_took = began.elapsed();
         turns.iter().for_each(|turn| window.note_standing(turn, all_took));
         let checking = futures::stream::iter(turns).map(|turn| window.check(turn.number, turn.outcome));
@@ -157,13 +158,23 @@ impl Window<'_> {
             Err(_) => record.after_failure(began, now()),
             Ok(_) => record.after_end(began, now()).with(Standing::default()),
         });
-        Turn { number, standing, began: time, took: clock.elapsed(), outcome: self.conclude(number, &duty, saved) }
+        Turn {
+            number,
+            standing,
+            began: time,
+            took: clock.elapsed(),
+            outcome: self.conclude(number, &duty, saved),
+        }
     }
 
     fn note_standing(&self, turn: &Turn, all_took: Duration) {
         if turn.outcome.outcome.backup.is_none() {
             let (note, took_most) = (&self.notes[turn.number], turn.took * 2 > all_took);
-            note.write(&note.read().with(turn.standing.after_failure(turn.began, turn.number < READING, took_most)));
+            note.write(&note.read().with(turn.standing.after_failure(
+                turn.began,
+                turn.number < READING,
+                took_most,
+            )));
         }
     }
 

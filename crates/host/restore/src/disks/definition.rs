@@ -62,20 +62,14 @@ pub struct Fitted {
     pub changes: Vec<String>,
 }
 
-/// Has each restored disk, the firmware's variables and the TPM come from their new files. All else stays as it was written.
+/// Has each restored disk, and each other part that was saved, come from their new files. All else stays as it was written.
 /// `None` if it isn't XML.
 pub fn fit(saved: &str, file_for: FileFor) -> Option<Fitted> {
     let document = Document::parse(saved).ok()?;
     let (mut edits, mut changes) = (Vec::<(Range<usize>, String)>::new(), Vec::new());
     let unsaved = |name: &str| format!("this snapshot lacks {name}, so the definition keeps its old source");
-    for nvram in within(&document, "os", "nvram") {
-        match file_for("nvram") {
-            Some((path, _)) => edits.push((
-                nvram.range(),
-                format!("<nvram{}>{}</nvram>", attributes_but(nvram, &["type"]), escaped(&path)),
-            )),
-            None => changes.push(unsaved("the UEFI variables")),
-        }
+    for os in children(document.root_element(), "os") {
+        edits.extend(fit_os(os, file_for, &mut |lacked| changes.push(unsaved(lacked))));
     }
     for backend in emulators(&document) {
         let Some((path, _)) = file_for("tpm") else {
@@ -126,6 +120,40 @@ pub fn fit(saved: &str, file_for: FileFor) -> Option<Fitted> {
     let mut text = saved.to_owned();
     edits.into_iter().rev().for_each(|(range, new)| text.replace_range(range, &new));
     Some(Fitted { text, changes })
+}
+
+/// The edits for the firmware, its variables, and the hypervisor's files that the guest boots.
+fn fit_os(os: Node, file_for: FileFor, lacks: &mut dyn FnMut(&str)) -> Vec<(Range<usize>, String)> {
+    let mut edits = Vec::new();
+    for part in os.children() {
+        let tag = part.tag_name().name();
+        let is_writable =
+            part.attribute("type") == Some("pflash") && part.attribute("readonly") != Some("yes");
+        let (file, what, dropped) = match tag {
+            "nvram" => (tag, "the UEFI variables".into(), &["type"][..]),
+            "loader" if is_writable && part.text().is_some() => ("firmware", "the firmware".into(), &[][..]),
+            "dtb" | "initrd" | "kernel" | "shim" => (tag, format!("the {tag}"), &[][..]),
+            _ => continue,
+        };
+        match file_for(file) {
+            Some((path, _)) => edits.push((
+                part.range(),
+                format!("<{tag}{}>{}</{tag}>", attributes_but(part, dropped), escaped(&path)),
+            )),
+            None => lacks(&what),
+        }
+    }
+    // libvirt 9.0 names the variables of such a firmware only while the guest runs.
+    let is_stateless = children(os, "loader").any(|it| it.attribute("stateless") == Some("yes"));
+    if os.attribute("firmware") == Some("efi") && !is_stateless && children(os, "nvram").next().is_none() {
+        match file_for("nvram").zip(os.last_element_child()) {
+            Some(((path, _), last)) => {
+                edits.push((last.range().end..last.range().end, format!("<nvram>{}</nvram>", escaped(&path))))
+            }
+            None => lacks("the UEFI variables"),
+        }
+    }
+    edits
 }
 
 /// Also returns what it has dropped, besides the old path.

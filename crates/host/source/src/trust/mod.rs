@@ -125,6 +125,7 @@ pub struct Trust {
     vouched_for: Vec<u64>,
     origins: BTreeMap<u64, Origin>,
     broken: Arc<Mutex<BTreeSet<u64>>>,
+    pub live: Option<Arc<crate::live::LiveMounts>>,
     is_import: bool,
     devices: RwLock<FxHashMap<u64, Known>>,
     volumes: Mutex<BTreeMap<u64, Volume>>,
@@ -203,6 +204,7 @@ impl Trust {
         Self {
             origins: stand_ins.origins.clone(),
             broken: stand_ins.broken.clone(),
+            live: stand_ins.live.clone(),
             is_import: stand_ins.date.is_some(),
             ..self
         }

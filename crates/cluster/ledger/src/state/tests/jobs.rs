@@ -149,16 +149,19 @@ fn a_job_with_a_schedule_is_overdue_within_a_few_periods_of_its_first_snapshot()
 
 #[test]
 fn a_host_whose_only_job_is_weekly_is_late_only_when_that_job_is() {
-    let mut ledger = Bench::small().0;
-    let mut last_quiet_hour = |source, schedule| {
-        let open = open_backup(source, Intent { schedule, ..Intent::default() });
+    let last_quiet_hour = |schedule| {
+        let mut ledger = Bench::small().0;
+        let open = open_backup(1, Intent { schedule, ..Intent::default() });
         let Ok(Outcome::Opened(opened)) = apply(&mut ledger, 0, open) else { panic!() };
         apply(&mut ledger, 0, finish(&opened)).unwrap();
         let age = |hour: u64| Age { now: Timestamp(hour * 3_600_000), old_after: Duration::from_hours(26) };
         (0..300).rfind(|&hour| !ledger.fleet(age(hour))[0].1.is_old)
     };
-    assert_eq!(last_quiet_hour(1, Some(JobSchedule { period_seconds: 7 * 86_400, pause_seconds: 0 })), Some(252));
-    assert_eq!(last_quiet_hour(2, None), Some(26));
+    assert_eq!(
+        last_quiet_hour(Some(JobSchedule { period_seconds: 7 * 86_400, pause_seconds: 0 })),
+        Some(252)
+    );
+    assert_eq!(last_quiet_hour(None), Some(26));
 }
 
 #[test]
