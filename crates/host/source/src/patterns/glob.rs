@@ -1,6 +1,6 @@
 //! The part of a pattern that stands for one name.
 
-use std::{iter::Peekable, ops::RangeInclusive, str::Chars};
+use std::{borrow::Cow, iter::Peekable, ops::RangeInclusive, str::Chars};
 
 use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
 
@@ -66,6 +66,13 @@ impl Glob {
         Self(self.0.iter().map(token).collect())
     }
 
+    /// The same, for names whose accents are [`composed`].
+    pub fn composed(self) -> Self {
+        let token =
+            |token| if let Token::Text(text) = token { Token::Text(composed(&text).into()) } else { token };
+        Self(self.0.into_iter().map(token).collect())
+    }
+
     /// Whether it is `**`, which stands for any number of names.
     pub fn is_any_depth(&self) -> bool {
         *self.0 == [Token::Any, Token::Any]
@@ -128,6 +135,10 @@ pub fn without_case(name: &[u8]) -> String {
     // A sigma's small form depends on its place in the word.
     let small = String::from_utf8_lossy(name).to_lowercase().replace('ς', "σ");
     if small.is_ascii() { small } else { ComposingNormalizer::new_nfc().normalize(&small).into() }
+}
+
+pub fn composed(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() { text.into() } else { ComposingNormalizer::new_nfc().normalize(text) }
 }
 
 /// The name with its accents composed, and decomposed.

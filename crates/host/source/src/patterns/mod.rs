@@ -8,7 +8,7 @@ mod syntax;
 #[cfg(test)]
 mod tests;
 
-use std::path::Path;
+use std::{borrow::Cow, path::Path};
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use cairn_core::{Context, Result, ensure, error};
@@ -39,8 +39,8 @@ pub struct Patterns {
     linked: FxHashMap<Step, Vec<Step>>,
     /// The steps that only end such a path. Thousands of links to one folder needn't reach each other's.
     dead_ends: FxHashSet<Step>,
-    /// Whether a name also matches with its accents composed, and decomposed.
-    takes_both_forms: bool,
+    /// Whether the accents of patterns and names are composed before they meet. Decomposed, `é` would begin with `e`.
+    composes: bool,
     /// As they were given, unless they are too many for a snapshot to record.
     pub(crate) texts: Option<Vec<String>>,
     /// A hash of them all.
@@ -138,7 +138,7 @@ fn refuse_invisible(pattern: &str) -> Result<()> {
 impl Patterns {
     /// The patterns in `files`, and then `patterns`. The last that matches a path decides.
     pub fn new(patterns: &[String], files: &[impl AsRef<Path>]) -> Result<Option<Self>> {
-        Self::read(patterns, files, false)
+        Self::read(Builder::new(), patterns, files, false)
     }
 
     /// The same for a restore, where they protect files. So they match a name however its accents are encoded, and are read
@@ -148,14 +148,20 @@ impl Patterns {
         files: &[impl AsRef<Path>],
         deletes: bool,
     ) -> Result<Option<Self>> {
-        Ok(Self::read(patterns, files, deletes)?.map(|read| Self { takes_both_forms: true, ..read }))
+        let mut builder = Builder::new();
+        builder.patterns.composes = true;
+        Self::read(builder, patterns, files, deletes)
     }
 
-    fn read(patterns: &[String], files: &[impl AsRef<Path>], protects: bool) -> Result<Option<Self>> {
+    fn read(
+        mut builder: Builder,
+        patterns: &[String],
+        files: &[impl AsRef<Path>],
+        protects: bool,
+    ) -> Result<Option<Self>> {
         if patterns.is_empty() && files.is_empty() {
             return Ok(None);
         }
-        let mut builder = Builder::new();
         let mut add = |text: &str| {
             builder.add(text).and_then(|()| if protects { refuse_invisible(text) } else { Ok(()) })
         };
@@ -185,7 +191,7 @@ impl Patterns {
     ) -> bool {
         let (Progress(mut reached), count) = (self.reach(named), self.steps.len());
         let end = real.fold(0, |from, name| {
-            let to = self.literal_step(from, name);
+            let to = self.literal_step(from, &self.spelt(name));
             self.dead_ends.remove(&from);
             self.dead_ends.extend((to as usize >= count).then_some(to));
             to
@@ -268,17 +274,17 @@ impl Patterns {
         names.fold(self.start(), |above, name| self.enter(&above, name))
     }
 
-    /// It may visit a step twice.
-    fn follow(&self, from: &Progress, name: &[u8], mut visit: impl FnMut(Step)) {
-        self.follow_exactly(from, name, &mut visit);
-        if let Some(Ok(text)) = (self.takes_both_forms && !name.is_ascii()).then(|| str::from_utf8(name)) {
-            for form in normal_forms(text).iter().filter(|form| *form != text) {
-                self.follow_exactly(from, form.as_bytes(), &mut visit);
-            }
+    /// A name as the patterns spell it.
+    fn spelt<'a>(&self, name: &'a [u8]) -> Cow<'a, [u8]> {
+        match self.composes.then(|| str::from_utf8(name).map(glob::composed)) {
+            Some(Ok(Cow::Owned(text))) => text.into_bytes().into(),
+            _ => name.into(),
         }
     }
 
-    fn follow_exactly(&self, from: &Progress, name: &[u8], visit: &mut impl FnMut(Step)) {
+    /// It may visit a step twice.
+    fn follow(&self, from: &Progress, name: &[u8], mut visit: impl FnMut(Step)) {
+        let name = &*self.spelt(name);
         let literal = self.literals.get(name);
         for &step in &from.0 {
             if let Some(&next) = literal.and_then(|&literal| self.literal_steps.get(&(step, literal))) {
@@ -314,7 +320,7 @@ impl Builder {
             globs,
             linked,
             dead_ends,
-            takes_both_forms: false,
+            composes: false,
             texts: Some(Vec::new()),
             digest: 0,
         };
@@ -346,6 +352,7 @@ impl Builder {
     }
 
     fn step(&mut self, from: Step, name: Glob) -> Step {
+        let name = if self.patterns.composes { name.composed() } else { name };
         if let Some(text) = name.literal() {
             return self.patterns.literal_step(from, text.as_bytes());
         }
