@@ -149,6 +149,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Restores that do no harm](safe-restores.md)
 - [Restores from cold spinning disks](cold-restores.md)
 - [A restore sets files aside](setting-aside.md)
+- [A database and its logs are swapped behind a placeholder](swapping-databases.md)
 - [The ways of reading](ways-of-reading.md)
 - [A restore from one node used one connection](restore-connections.md)
 - [Visiting each pack once](aged-restores.md)

@@ -9,7 +9,7 @@ use cairn_api::dump::{Dump, Request};
 use cairn_core::{Context as _, ErrorKind, Result, ensure};
 use cairn_snapshot::read::{SnapshotPath, Thin, write_broken_tar};
 use rustix::{
-    fs::{FileType, fstat},
+    fs::{FileType, SeekFrom, fstat},
     io::Errno,
 };
 
@@ -31,11 +31,14 @@ pub struct Args {
     /// A file, or a folder
     #[arg(value_parser = path_parser())]
     path: SnapshotPath,
+    /// Write to a disk without reading the snapshot first. Damage then leaves the disk half overwritten
+    #[arg(long)]
+    despite_damage: bool,
     #[command(flatten)]
     whose: Whose,
 }
 
-pub async fn run(Args { snapshot, path, whose }: Args, context: &Context) -> Result<Exit> {
+pub async fn run(Args { snapshot, path, despite_damage, whose }: Args, context: &Context) -> Result<Exit> {
     ensure!(!context.json(), Invalid, "dump writes a file's own bytes; leave out --json");
     let dump =
         Dump::open(context, &Request { which: whose.which(snapshot), path }).await.inspect_err(|error| {
@@ -45,7 +48,7 @@ pub async fn run(Args { snapshot, path, whose }: Args, context: &Context) -> Res
                 write_broken_tar(&mut Stdout);
             }
         })?;
-    let (written, lacking) = tokio::join!(write(&dump), dump.lacking_logs());
+    let (written, lacking) = tokio::join!(write(&dump, despite_damage), dump.lacking_logs());
     dump.close().await;
     let logs = written.and(lacking)?;
     for log in &logs {
@@ -56,13 +59,39 @@ pub async fn run(Args { snapshot, path, whose }: Args, context: &Context) -> Res
     Ok(Exit::complete_if(logs.is_empty()))
 }
 
-async fn write(dump: &Dump) -> Result<()> {
+/// Fails if the output is a disk, and the dump would stop halfway or leave it with flawed content.
+async fn spare_disk(dump: &Dump, despite_damage: bool) -> Result<()> {
+    let out = io::stdout();
+    if !FileType::from_raw_mode(fstat(&out).map_err(io::Error::from)?.st_mode).is_block_device() {
+        return Ok(());
+    }
+    let seek = |to| rustix::fs::seek(&out, to).map_err(io::Error::from);
+    let start = seek(SeekFrom::Current(0))?;
+    let room = seek(SeekFrom::End(0))?.saturating_sub(start);
+    seek(SeekFrom::Start(start))?;
+    let size = dump.file_size().unwrap_or(0);
+    ensure!(
+        size <= room,
+        Invalid,
+        "nothing was written, as the disk has room for {room} of the {size} bytes; use a larger one"
+    );
+    if !despite_damage {
+        let verified = dump.verify().await;
+        verified.context(
+            || "nothing was written to the disk; choose another snapshot, or add --despite-damage",
+        )?;
+    }
+    Ok(())
+}
+
+async fn write(dump: &Dump, despite_damage: bool) -> Result<()> {
     let (path, stdout) = (dump.path(), io::stdout());
     ensure!(
         dump.file_size().is_some() || !stdout.is_terminal(),
         Invalid,
         "{path} is a folder; send its archive to a file or a pipe"
     );
+    spare_disk(dump, despite_damage).await?;
     let mut out: BufWriter<Box<dyn Write>> = match Thin::over(stdout.as_fd()) {
         Some(thin) => BufWriter::with_capacity(FILE_BUFFER_BYTES, Box::new(thin)),
         None => BufWriter::with_capacity(STREAM_BUFFER_BYTES, Box::new(Stdout)),

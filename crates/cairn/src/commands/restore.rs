@@ -1,7 +1,7 @@
 //! `cairn restore`
 
 use std::{
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -44,10 +44,10 @@ pub struct Args {
     /// Remove from the restored folders what the snapshot lacks. Try it with --dry-run first
     #[arg(long)]
     delete: bool,
-    /// Replace and delete files even if some of the snapshot is damaged. One of them may be the last copy of what is lost
+    /// Replace and delete files even if some of the snapshot is damaged or was saved with flaws. One of them may be the last sound copy
     #[arg(long)]
     despite_damage: bool,
-    /// Change nothing, and list what would be added (+), removed (-), or changed in content (M), type (T) or attributes (U)
+    /// Change nothing, and list the target's paths that would be added (+), removed (-), or changed in content (M), type (T) or attributes (U)
     #[arg(short = 'n', long)]
     dry_run: bool,
     /// Give the files of one user, and of that user's own group, to another, also in ACLs. Names or numbers. May be repeated
@@ -147,7 +147,15 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
     let (meter, request) = (Meter::new(args.quiet || args.dry_run), args.into_request());
     let terminal = Terminal::new(context, meter.clone());
     let call = context.heard_by(move |notice| meter.note(&notice.to_string()));
-    let restored = restore::restore(&call, &request, terminal).await?;
+    let mut restored = restore::restore(&call, &request, terminal).await?;
+    if let Some(changes) = &mut restored.changes {
+        let top = absolute(&request.target)?;
+        let stripped = request.strip_prefix.as_ref().map_or(0, |prefix| prefix.components().count());
+        for change in changes {
+            change.path =
+                change.path.components().skip(stripped).fold(top.clone(), |above, name| above.join(name));
+        }
+    }
     context.print(&restored, || text(&restored, &request.target))?;
     if let failed @ 1.. = restored.failed {
         output::note(&format!(
@@ -156,6 +164,20 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         return Ok(Exit::Failed);
     }
     Ok(Exit::Complete)
+}
+
+/// The target need not exist.
+fn absolute(target: &Path) -> Result<SnapshotPath> {
+    let mut path = PathBuf::new();
+    for component in std::path::absolute(target)?.components() {
+        if component == Component::ParentDir {
+            path = path.canonicalize().unwrap_or(path);
+            path.pop();
+        } else {
+            path.push(component);
+        }
+    }
+    SnapshotPath::parse(path.as_os_str().as_encoded_bytes())
 }
 
 fn text(restored: &Restored, target: &Path) -> String {

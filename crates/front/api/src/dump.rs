@@ -1,15 +1,18 @@
 //! Reading one file of a snapshot, or a folder as a tar archive.
 
-use std::io::Write;
+use std::io::{self, Write};
 
-use cairn_core::{Result, error};
-use cairn_format::tree::{Entry, Kind};
+use cairn_core::{Result, error, escape};
+use cairn_format::{
+    series::FlawedFile,
+    tree::{Entry, Kind},
+};
 use cairn_restore::sqlite::saved_logs;
 use cairn_snapshot::read::{Pinned, SnapshotPath, write_file, write_tar};
 
 use crate::{
     Call,
-    snapshot_choice::{Purpose, Which},
+    snapshot_choice::{Purpose, Which, shortcomings},
 };
 
 #[derive(Clone)]
@@ -59,6 +62,23 @@ impl Dump {
             Some(_) => saved_logs(&self.pinned.tree, &self.path).await,
             None => Ok(Vec::new()),
         }
+    }
+
+    /// For an output that holds something, which a dump that stopped would leave half overwritten. It reads all once.
+    pub async fn verify(&self) -> Result<()> {
+        let is_within =
+            |flaw: &FlawedFile| SnapshotPath::parse(&flaw.path).is_ok_and(|it| self.path.contains(&it));
+        if let Some(FlawedFile { path, problem }) =
+            shortcomings(&self.pinned, &[]).flaws.into_iter().find(is_within)
+        {
+            return Err(error!(
+                Invalid,
+                "the backup couldn't save {} soundly: {}",
+                escape(path),
+                escape(problem)
+            ));
+        }
+        self.write_to(&mut io::sink()).await
     }
 
     /// It blocks whenever `out` does, so a server gives it a thread of its own.

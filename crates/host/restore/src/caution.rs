@@ -11,16 +11,17 @@ use std::{
     sync::Arc,
 };
 
-use cairn_core::{Error, Result, error};
+use cairn_core::{Error, Result, ensure, error};
 use cairn_format::surroundings::link_hash;
 use cairn_snapshot::approach::{MAX_LINKS, real_path};
 use cairn_snapshot::read::SnapshotPath;
+use cairn_source::inspect::Status;
 
 use super::{
     aside::Leftovers,
+    folder::Folder,
     place::{NameInFolder, Place},
     progress::Problem,
-    twins,
     write::Tools,
 };
 
@@ -28,6 +29,19 @@ pub const OWN_KEY: &str = "left as it is, since Cairn keeps a key there";
 pub const BEHIND_LINK: &str = "it lies behind a symlink that the backup isn't known to have followed; \
                                if that leads to the right folder, make that the target, with --strip-prefix";
 pub const ONLY_ADDED: &str = "only missing files are restored there, since it is a symlink that the backup isn't known to have followed";
+const FLAWED: &str = "not replaced, as the backup couldn't save it soundly; \
+                      choose another snapshot, restore a copy, or add --despite-damage";
+
+/// Leave to destroy what has a name. Only the checks here make one, and all that replaces or deletes in a folder takes one.
+/// Writers are looked for in that very step, since one may come at any time.
+pub struct Clearance(());
+
+impl Clearance {
+    /// A placeholder holds nothing that could be lost.
+    pub(super) fn of_placeholder(folder: &Folder, name: &[u8], found: &Status) -> Option<Self> {
+        folder.has_placeholder(name, found).then_some(Self(()))
+    }
+}
 
 /// What the threads that enter folders must know.
 #[derive(Default)]
@@ -36,8 +50,8 @@ pub struct Caution {
     pub refuses_links: bool,
     /// It replaces and deletes files that programs are writing to.
     pub ignores_writers: bool,
-    /// The paths that the backup was given.
-    pub named: BTreeSet<SnapshotPath>,
+    /// See [`Request::flawed`](crate::Request::flawed).
+    pub flawed: HashSet<SnapshotPath>,
     /// See [`Surroundings::followed`](cairn_format::surroundings::Surroundings::followed).
     pub followed: BTreeSet<u64>,
     pub keys: KeyNames,
@@ -45,6 +59,30 @@ pub struct Caution {
 }
 
 impl Caution {
+    /// Fails if the snapshot's file of this name may replace nothing.
+    pub fn ensure_sound(&self, folder: &Place, name: &[u8]) -> Result<()> {
+        let flawed = &self.flawed;
+        ensure!(flawed.is_empty() || !flawed.contains(&folder.path().join(name)), Io, "{FLAWED}");
+        Ok(())
+    }
+
+    /// All the checks of [`Tools::ensure_accounted_for`] but that of damage, for a file that has come during the restore.
+    pub fn clear(&self, folder: &Place, name: &[u8]) -> Result<Clearance> {
+        if self.keys.has(folder, name) {
+            return Err(error!(Io, "{OWN_KEY}"));
+        }
+        if self.leftovers.keeps(folder, name) {
+            return Err(error!(
+                Io,
+                "not replaced, as it may hold work that was done since a restore was killed"
+            ));
+        }
+        if folder.is_behind_link() {
+            return Err(error!(Io, "not replaced, as {BEHIND_LINK}"));
+        }
+        self.ensure_sound(folder, name).map(Clearance)
+    }
+
     /// Whether the symlink that the target has in the place of `folder` may lead to data that the snapshot knows nothing of.
     /// `route` leads from the target to its end.
     pub fn doubts_link(&self, target: BorrowedFd, folder: &Place, route: Option<&[u8]>) -> bool {
@@ -57,11 +95,7 @@ impl Caution {
         };
         // It is the same folder, or lies in a copy where that lay in the original.
         let stands_for = folder.upwards().last().map(|root| OsStr::from_bytes(&absolute(root)).into());
-        // Below a named path, the snapshot had a real folder here. Above them, a folder may have moved and left a link, but a
-        // link that the backup followed must still lead where it did.
-        (twins::upwards(&folder.path()).any(|above| self.named.contains(&above))
-            || self.followed.contains(&link_hash(&absolute(folder), b"")))
-            && !real_path(target).into_iter().chain(stands_for).any(is_recorded)
+        !real_path(target).into_iter().chain(stands_for).any(is_recorded)
     }
 }
 
@@ -107,26 +141,15 @@ impl Tools {
     }
 
     /// Fails if what the folder has under this name must stay.
-    pub fn ensure_accounted_for(&self, folder: &Place, name: &[u8]) -> Result<()> {
-        if self.target.caution().keys.has(folder, name) {
-            return Err(error!(Io, "{OWN_KEY}"));
-        }
-        if self.target.caution().leftovers.keeps(folder, name) {
-            return Err(error!(
-                Io,
-                "not replaced, as it may hold work that was done since a restore was killed"
-            ));
-        }
-        if folder.is_behind_link() {
-            return Err(error!(Io, "not replaced, as {BEHIND_LINK}"));
-        }
+    pub fn ensure_accounted_for(&self, folder: &Place, name: &[u8]) -> Result<Clearance> {
+        let clearance = self.target.caution().clear(folder, name)?;
         match self.damage.get() {
             Some(damage) => Err(error!(
                 Corrupt,
                 "not replaced, as {} can't be read and this may be its last copy; exclude that, or add --despite-damage",
                 damage.path
             )),
-            None => Ok(()),
+            None => Ok(clearance),
         }
     }
 }

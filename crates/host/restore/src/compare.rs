@@ -32,8 +32,13 @@ const PARTS_BEFORE_SAMPLING: u32 = 2;
 impl Worker<'_> {
     /// With `may_check`, a long file that seems unchanged is only checked, and left for [`Self::conclude`].
     pub fn compare(&mut self, keys: &HostKeys, batch: &mut Batch, may_check: bool) {
-        let links = batch.links.iter().map(|link| &link.destination);
-        batch.writes.iter().map(Write::destination).chain(links).for_each(|name| self.meet_database(name));
+        for write in &mut batch.writes {
+            let is_part = self.meet_database(write.destination());
+            if let Write::Whole(destination, _) = write {
+                destination.is_part = is_part;
+            }
+        }
+        batch.links.iter().for_each(|link| _ = self.meet_database(&link.destination));
         batch.writes.retain_mut(|write| match write {
             Write::Whole(destination, pieces) => self.needs_whole(keys, destination, pieces),
             Write::Part(draft, offset, pieces) => {
@@ -95,12 +100,17 @@ impl Worker<'_> {
         if self.tools.wants_content() { Old::under(&folder, entry) } else { Old::find(&folder, &entry.name) }
     }
 
-    fn spares(&self, old: Option<&Old>, destination: &Destination) -> bool {
+    fn spares(&mut self, old: Option<&Old>, destination: &Destination) -> bool {
         // Its further names may need the content.
         if self.tools.is_trial && destination.original.is_some() {
             return false;
         }
-        let is_spared = old.is_some_and(|old| self.tools.spares(&old.status, destination.entry.mtime));
+        let is_spared = old.is_some_and(|old| {
+            self.tools.spares(&old.status, destination.entry.mtime)
+                && !self
+                    .folder(&destination.folder)
+                    .is_ok_and(|it| it.has_placeholder(&destination.entry.name, &old.status))
+        });
         // It uses the name up, so that no file whose name the target takes for the same replaces it.
         let names = destination.folder.entered.get().map(|entered| &entered.names);
         let is_spared = is_spared

@@ -25,6 +25,9 @@ use super::passage;
 
 /// Leaves room for a suffix within the 255 bytes that a name may have.
 const KEPT_NAME_BYTES: usize = 200;
+/// For an SQLite log or database that has made way, and for a version that a program saved while it was being replaced.
+pub(super) const ASIDE: &str = ".aside";
+pub(super) const TWIN: &str = ".twin";
 
 const IN_USE: &str = "left as it is, since a program has it open for writing; stop that, and try again";
 pub(super) const RESCUED: &str = "it was saved while it was being replaced; one version is kept as ";
@@ -70,10 +73,16 @@ pub fn ensure_no_writer(folder: BorrowedFd, name: &[u8], found: Result<Status>) 
     match answer {
         Ok(false) => Ok(()),
         Ok(true) => Err(io::Error::other(IN_USE)),
-        Err(cause) => Err(io::Error::other(format!(
-            "left as it is, since it can't be told whether a program has it open for writing ({cause}); \
-             move it away, or restore as its owner or as root"
-        ))),
+        Err(cause) => {
+            let remedy = match Errno::from_io_error(&cause) {
+                Some(Errno::INVAL) => "set the sysctl fs.leases-enable to 1",
+                _ => "restore as its owner or as root",
+            };
+            Err(io::Error::other(format!(
+                "left as it is, since it can't be told whether a program has it open for writing ({cause}); \
+                 move it away, {remedy}, or use --overwrite always"
+            )))
+        }
     }
 }
 
@@ -237,7 +246,7 @@ pub fn rename_to_free<T>(folder: BorrowedFd, from: &[u8], to: &[u8], turn: impl 
 }
 
 pub(super) fn twin_of(name: &[u8]) -> Vec<u8> {
-    random_name_beside(name, ".twin")
+    random_name_beside(name, TWIN)
 }
 
 pub(super) fn random_name_beside(name: &[u8], suffix: &str) -> Vec<u8> {
@@ -247,6 +256,14 @@ pub(super) fn random_name_beside(name: &[u8], suffix: &str) -> Vec<u8> {
 /// A name that begins like `name`.
 pub(super) fn name_beside(name: &[u8], suffix: &str, unique_number: u64) -> Vec<u8> {
     [start_of(name, KEPT_NAME_BYTES), format!("{suffix}-{unique_number:016x}").as_bytes()].concat()
+}
+
+/// The name that a file had before a restore kept it beside that, and whether its end may be missing.
+pub(super) fn former_name(name: &[u8]) -> Option<(&[u8], bool)> {
+    let (rest, digits) = name.split_last_chunk::<16>()?;
+    let rest = rest.strip_suffix(b"-").filter(|_| digits.iter().all(u8::is_ascii_hexdigit))?;
+    let former = [ASIDE, TWIN].iter().find_map(|suffix| rest.strip_suffix(suffix.as_bytes()))?;
+    (!former.is_empty()).then_some((former, former.len() + char::MAX_LEN_UTF8 > KEPT_NAME_BYTES))
 }
 
 /// Some targets refuse a name that has half a character.

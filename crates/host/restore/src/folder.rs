@@ -22,6 +22,7 @@ use super::{
     abandoned::{has_ended, maker_of},
     aside::{self, Aside, Reason},
     attributes::nfs4_acl_of,
+    caution::Clearance,
     detour,
     displace::{self, Keeps},
     durable::FileSystem,
@@ -30,6 +31,7 @@ use super::{
     old::Old,
     passage,
     place::{Entered, Place},
+    sqlite,
     target::{Target, open_path},
 };
 
@@ -39,7 +41,7 @@ pub const FOLDER_IN_THE_WAY: &str = "a folder that isn't empty is in the way";
 /// For a rename, the kernel goes through all the folders above, and holds up every other lookup meanwhile. Below this depth,
 /// a link and a removal cost less.
 const DEEPEST_RENAME: usize = 256;
-const NAME_IS_TAKEN: &str = "the target takes this name for another one, or it was made meanwhile";
+pub const NAME_IS_TAKEN: &str = "the target takes this name for another one, or it was made meanwhile";
 
 /// An open folder that has been entered.
 pub struct Folder {
@@ -151,7 +153,7 @@ impl Folder {
                 } else if is_new {
                     self.ensure_verified()?;
                     self.allow_changes();
-                    fs::unlinkat(self, name, AtFlags::empty())?;
+                    self.remove(name, None, &self.clear(name)?)?;
                     make()?;
                 } else if old_kind.is_dir()
                     && !child.is_above()
@@ -301,13 +303,15 @@ impl Folder {
             Err(Errno::NOENT) => return Ok(()),
             found => match FileType::from_raw_mode(found?.st_mode) {
                 FileType::RegularFile | FileType::Directory => return Ok(()),
+                FileType::Symlink if sqlite::is_placeholder(self.as_fd(), name) => return Ok(()),
                 FileType::Symlink => "symlink",
                 FileType::BlockDevice | FileType::CharacterDevice => "device",
                 _ => "pipe or socket",
             },
         };
         Err(io::Error::other(format!(
-            "not restored: the target has a {kind} here. Write through it with `cairn dump`, or move it away first"
+            "not restored: the target has a {kind} here. Move it away first, or write through it with `cairn dump`, \
+             which verifies the snapshot before it overwrites a disk"
         )))
     }
 
@@ -342,6 +346,11 @@ impl Folder {
         Ok((file, name))
     }
 
+    /// Whether what was `found` there only [holds the place](sqlite::is_placeholder) of a database. Any restore replaces that.
+    pub fn has_placeholder(&self, name: &[u8], found: &Status) -> bool {
+        found.file_type.is_symlink() && sqlite::is_placeholder(self.as_fd(), name)
+    }
+
     /// A handle on `name` itself, which opens no device and follows no symlink.
     pub fn handle(&self, name: &[u8]) -> io::Result<OwnedFd> {
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
@@ -362,8 +371,16 @@ impl Folder {
         Ok(kept)
     }
 
+    /// See [`Caution::clear`](super::caution::Caution::clear).
+    fn clear(&self, name: &[u8]) -> io::Result<Clearance> {
+        self.target
+            .caution()
+            .clear(&self.place, name)
+            .map_err(|objection| io::Error::other(objection.message))
+    }
+
     /// Removes anything but a folder, and says whether it has. If it was `seen`, it must still be so.
-    pub fn remove(&self, name: &[u8], seen: Option<Option<Status>>) -> io::Result<bool> {
+    pub fn remove(&self, name: &[u8], seen: Option<Option<Status>>, _: &Clearance) -> io::Result<bool> {
         if let Some(aside) = self.aside() {
             return aside.take(self, name, Reason::Deleted, None);
         }
@@ -373,7 +390,7 @@ impl Folder {
         displace::remove(self.as_fd(), name, &|now| seen.is_some_and(|seen| displace::differs(seen, now)))
     }
 
-    pub fn remove_folder(&self, name: &[u8]) -> io::Result<()> {
+    pub fn remove_folder(&self, name: &[u8], _: &Clearance) -> io::Result<()> {
         match self.aside() {
             Some(aside) => aside.take_folder(self, name),
             None => Ok(fs::unlinkat(self, name, AtFlags::REMOVEDIR)?),
@@ -444,20 +461,21 @@ impl DraftName {
             Some(taken) => taken,
         };
         match renamed {
-            Err(Errno::EXIST) => return self.publish_over(folder, name, None, keeps),
+            Err(Errno::EXIST) => return self.publish_over(folder, name, None, keeps, None),
             renamed => renamed.map_err(displace::explain_taking)?,
         }
         self.is_published = true;
         Ok(true)
     }
 
-    /// The same for a name that is taken, perhaps by a file that has just been `seen`.
+    /// The same for a name that is taken, perhaps by a file that has just been `seen` and cleared.
     pub fn publish_over(
         mut self,
         folder: &Folder,
         name: &[u8],
         seen: Option<Status>,
         keeps: Option<Keeps>,
+        clearance: Option<Clearance>,
     ) -> io::Result<bool> {
         let (draft, name) = (self.name(), checked(name)?);
         let claim = folder.entered().names.lock().claim(name);
@@ -467,7 +485,7 @@ impl DraftName {
             return Ok(true);
         }
         if claim != Claim::Granted && !(was_made_meanwhile && keeps.is_some()) {
-            let kept = self.publish_beside(folder, name, ".twin")?;
+            let kept = self.publish_beside(folder, name, displace::TWIN)?;
             return Err(io::Error::other(format!("{NAME_IS_TAKEN}, so it is saved as {kept}")));
         }
         let old = match seen.map_or_else(|| Status::at(folder.as_fd(), name, false), Ok) {
@@ -475,6 +493,7 @@ impl DraftName {
             Err(Errno::NOENT) => None,
             found => Some(found?),
         };
+        clearance.map_or_else(|| folder.clear(name), Ok)?;
         let is_folder = old.is_some_and(|old| old.file_type.is_dir());
         let replaced = match folder.aside() {
             Some(aside) => aside.replace(folder, &draft, name, old, keeps),

@@ -96,7 +96,7 @@ pub fn may_hold(write: &Write) -> bool {
     };
     let entered = write.destination().folder.entered.get();
     entered.is_none_or(|folder| !folder.has_databases.load(Relaxed))
-        && matches!(write, Write::Whole(Destination { original: None, is_named: false, .. }, pieces) if pieces.iter().all(is_plain))
+        && matches!(write, Write::Whole(Destination { original: None, is_named: false, is_part: false, .. }, pieces) if pieces.iter().all(is_plain))
 }
 
 impl Held {
@@ -236,7 +236,14 @@ impl Held {
         };
         let pieces = pieces.into_iter().map(piece).collect();
         batch.writes.push(Write::Whole(
-            Destination { folder, entry, is_named: false, has_database: false, original: None },
+            Destination {
+                folder,
+                entry,
+                is_named: false,
+                has_database: false,
+                is_part: false,
+                original: None,
+            },
             pieces,
         ));
     }

@@ -41,6 +41,7 @@ mod selection;
 mod source;
 pub mod sqlite;
 mod stores;
+pub mod swap;
 mod target;
 #[cfg(test)]
 mod tests;
@@ -49,7 +50,7 @@ mod unsaved;
 mod write;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -101,7 +102,9 @@ pub struct Request<'a> {
     pub followed: BTreeSet<u64>,
     /// Where this machine keeps Cairn's own keys. They are neither replaced nor deleted.
     pub key_files: Vec<PathBuf>,
-    /// Replaces and deletes files even if some of the snapshot can't be read.
+    /// The paths that the backup couldn't save soundly, as when they changed while it read them. They replace nothing.
+    pub flawed: HashSet<SnapshotPath>,
+    /// Replaces and deletes files even if some of the snapshot is flawed or can't be read.
     pub despite_damage: bool,
     pub owners: Owners,
     pub target: &'a Path,
@@ -175,6 +178,7 @@ pub async fn restore(
         syncs: request.syncs,
         scratch: request.scratch,
         followed: request.followed,
+        flawed: if request.despite_damage { HashSet::new() } else { request.flawed },
         keys: KeyNames::of(&request.key_files),
         leftovers: leftovers.into(),
         selection: selection.clone(),

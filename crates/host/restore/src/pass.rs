@@ -50,6 +50,7 @@ pub struct Job<'a> {
     pub syncs: bool,
     pub scratch: Arc<dyn Disk>,
     pub followed: BTreeSet<u64>,
+    pub flawed: HashSet<SnapshotPath>,
     pub keys: KeyNames,
     pub leftovers: Arc<Leftovers>,
     pub selection: Arc<Selection>,
@@ -214,7 +215,7 @@ impl Job<'_> {
         target.caution.get_or_init(|| Caution {
             refuses_links: self.refuses_links,
             ignores_writers: self.overwrite == Overwrite::Always,
-            named: self.backed_up.iter().cloned().collect(),
+            flawed: self.flawed.clone(),
             followed: self.followed.clone(),
             keys: self.keys.clone(),
             leftovers: self.leftovers.clone(),

@@ -32,7 +32,7 @@ pub(super) use cairn_snapshot::read::BATCH_BYTES;
 /// Ends a batch of tiny files, which costs a system call's time for each rather than memory.
 const BATCH_STEPS: usize = 512;
 /// A longer file is spread over batches.
-const WHOLE_FILE_BYTES: u64 = 1 << 20;
+pub const WHOLE_FILE_BYTES: u64 = 1 << 20;
 
 /// An entry, and the folder that it goes in.
 #[derive(Clone)]
@@ -43,6 +43,8 @@ pub struct Destination {
     pub is_named: bool,
     /// For a name like that of an SQLite log, whether the restore has its database too.
     pub has_database: bool,
+    /// Whether its draft waits for the other parts of [a database](super::databases).
+    pub is_part: bool,
     /// Set for the first name of a file that may have more.
     pub original: Option<Arc<Original>>,
 }
@@ -353,7 +355,8 @@ impl Planner {
         }
         let is_named = matches!(entry.kind, Kind::File(_)) && self.scope.is_named(&entry.name);
         let (folder, has_database) = (self.folder.clone(), self.follows_database(&entry.name));
-        let mut destination = Destination { folder, entry, is_named, has_database, original: None };
+        let mut destination =
+            Destination { folder, entry, is_named, has_database, is_part: false, original: None };
         let original =
             self.originals.earlier(Identity::all_of(&destination.entry), || destination.make_original());
         self.compare_with_first_name(&destination);

@@ -92,7 +92,7 @@ pub enum Remark {
     PutBack(u64),
     /// It is a closed folder that a backup has saved, and is restored under this name.
     Renamed(Vec<u8>),
-    /// It was replaced on a file system that can't tell whether a program has the old one open.
+    /// It was replaced or deleted on a file system that can't tell whether a program has the old one open.
     ReplacedUnasked,
     /// The snapshot has it under the inode number of that path, and with other bytes.
     DiffersFrom(SnapshotPath),

@@ -14,7 +14,10 @@ use cairn_env::Env;
 use cairn_format::tree::{Content, Entry, Extent, Kind};
 use cairn_snapshot::approach::real_path;
 use cairn_snapshot::read::{Change, Role, Scope, SnapshotPath, Step};
-use cairn_source::{inspect::check_has_true_names, mounts::Table};
+use cairn_source::{
+    inspect::{Status, check_has_true_names},
+    mounts::Table,
+};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream::TryChunksError};
 use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags, StatxAttributes, StatxFlags},
@@ -26,11 +29,12 @@ use super::{
     caseless::{Caseless, ignores_case},
     caution::BEHIND_LINK,
     detour::is_in_place,
+    displace::former_name,
     folder::{Folder, is_abandoned_draft, is_draft},
     names,
     place::Place,
     plan::Closing,
-    progress::Notice,
+    progress::{Notice, Remark},
     selection::{Position, Selection},
     source::Steps,
     sqlite,
@@ -44,6 +48,8 @@ use super::{
 const LOT_STEPS: usize = 4096;
 const UNKNOWN_MOUNT: &str = "the backup didn't see the file system that it is on; \
                              if the data has moved there, make it the target, with --strip-prefix";
+const NEW_MARKER: &str = "nothing in this folder is deleted, as a CACHEDIR.TAG or another marker now keeps backups out of it; \
+                          to delete there too, remove that and restore again";
 const IN_STORE: &str = "it lies in a mirror, or in a node's folder or disk";
 
 pub struct Pruner {
@@ -72,6 +78,8 @@ struct Open {
     place: Arc<Place>,
     /// Whether the backup left it out, or a folder above it, or would now.
     is_in_gap: bool,
+    /// Whether it is spared for a marker that the walk hasn't met in the snapshot.
+    has_new_marker: bool,
     /// Whether nothing in it or below it is deleted.
     is_spared: bool,
     /// Why nothing may be deleted here or below, if that is for a mount, a symlink or a store at or above it.
@@ -162,6 +170,7 @@ impl Pruner {
                     && !self.backed_up.chosen.contains(&self.position.folder)
                 {
                     open.strangers.clear();
+                    open.has_new_marker = false;
                 }
                 let parent = open.place.clone();
                 let is_folder = matches!(entry.kind, Kind::Directory(_));
@@ -292,7 +301,8 @@ impl Pruner {
         // No marker above the named paths has kept anything out.
         let is_marked = is_marked
             .or_else(|cause| if is_within(path, &self.backed_up.chosen) { Err(cause) } else { Ok(false) });
-        let is_in_gap = is_in_gap || matches!(is_marked, Ok(true));
+        let has_new_marker = matches!(is_marked, Ok(true));
+        let is_in_gap = is_in_gap || has_new_marker;
         let mut is_spared =
             above.is_some_and(|above| above.is_spared) || lacked.iter().any(|lacked| lacked.contains(path));
         let is_ours = self.scope.is_within() && !is_in_gap && !is_spared;
@@ -343,6 +353,7 @@ impl Pruner {
         self.open.push(Open {
             place,
             is_in_gap,
+            has_new_marker,
             is_spared,
             barrier,
             respelt: HashSet::new(),
@@ -368,10 +379,12 @@ impl Pruner {
     }
 
     /// The walk has judged the folders that it came through. This judges any others that lie above `folder`: those of the
-    /// target, behind a symlink, and at a mount's other end. Without `/proc` it can't tell.
+    /// target, behind a symlink, and at a mount's other end.
     fn is_below_store(&self, folder: &Folder, is_mount: bool) -> io::Result<bool> {
-        let Some(real) = real_path(folder.as_fd()) else { return Ok(false) };
         let has_other_way = folder.place.parent.is_none() || folder.entered().detour.is_some() || is_mount;
+        let Some(real) = real_path(folder.as_fd()) else {
+            return if has_other_way { climbs_to_store(folder.as_fd()) } else { Ok(false) };
+        };
         if !has_other_way && !self.mounted.contains(&real) {
             return Ok(false);
         }
@@ -411,6 +424,9 @@ impl Pruner {
             self.tools.progress.ensure_wanted()?;
             let open = self.open.last_mut().expect("a folder is open");
             let Some(marked) = open.strangers.pop_first() else {
+                if open.has_new_marker {
+                    worker.remark(self.position.folder.clone(), Remark::Left(NEW_MARKER));
+                }
                 if self.open.len() == depth {
                     return Ok(());
                 }
@@ -422,7 +438,6 @@ impl Pruner {
             };
             let (name, is_folder) =
                 marked.strip_suffix(b"/").map_or((&marked[..], false), |name| (name, true));
-            let path = self.position.folder.join(name);
             let is_respelt = !open.respelt.is_empty()
                 && identity_of(worker, &open.place, name).map_or(true, |found| {
                     found
@@ -430,15 +445,20 @@ impl Pruner {
                         .flat_map(|it| Trait::of(name, it))
                         .any(|its| open.respelt.contains(&its))
                 });
+            let is_spared = |name: &[u8]| {
+                let path = self.position.folder.join(name);
+                self.position.excludes(name, is_folder)
+                    || self.in_backup.excludes(name, is_folder)
+                    || self.tools.target.caution().keys.has(&open.place, name)
+                    || self.tools.target.caution().leftovers.keeps(&open.place, name)
+                    || self.unsaved.gaps.contains(&path)
+                    || self.unsaved.paths.contains(&path)
+                    || self.unsaved.new_places.contains(&path)
+                    || open.ignores_case && self.caseless.spares(name, is_folder)
+            };
             let stays = is_respelt
-                || self.position.excludes(name, is_folder)
-                || self.in_backup.excludes(name, is_folder)
-                || self.tools.target.caution().keys.has(&open.place, name)
-                || self.tools.target.caution().leftovers.keeps(&open.place, name)
-                || self.unsaved.gaps.contains(&path)
-                || self.unsaved.paths.contains(&path)
-                || self.unsaved.new_places.contains(&path)
-                || open.ignores_case && self.caseless.spares(name, is_folder);
+                || is_spared(name)
+                || former_name(name).is_some_and(|(former, is_cut)| is_cut || is_spared(former));
             if let Some(barrier) = open.barrier.filter(|_| !stays) {
                 open.strangers.clear();
                 worker.note(
@@ -468,9 +488,12 @@ impl Pruner {
         let unlink = |folder: Arc<Folder>| {
             let seen = self.tools.look_before_guard(&folder, name).filter(|_| flags.is_empty());
             self.tools.ask_guard(|| path.clone())?;
+            let clearance = self.tools.ensure_accounted_for(&folder.place, name)?;
+            let old = (flags.is_empty() && !folder.knows_writers())
+                .then(|| Status::at(folder.as_fd(), name, false));
             let attempt = || match flags.is_empty() {
-                true => folder.remove(name, seen),
-                false => folder.remove_folder(name).map(|()| true),
+                true => folder.remove(name, seen, &clearance),
+                false => folder.remove_folder(name, &clearance).map(|()| true),
             };
             let is_gone = match attempt() {
                 Err(cause) => match Errno::from_io_error(&cause) {
@@ -481,7 +504,7 @@ impl Pruner {
                 Ok(is_gone) => is_gone,
             };
             ensure!(is_gone, Io, "{CHANGED_MEANWHILE}");
-            Ok(())
+            Ok((folder, old.and_then(Result::ok)))
         };
         // A database comes before its logs, and a dry run leaves it there.
         let (database, _) = sqlite::split(name);
@@ -490,7 +513,10 @@ impl Pruner {
         let stays = stays || is_log == Ok(true);
         let removed = is_log.and_then(|_| match stays || self.tools.is_dry {
             true => Ok(()),
-            false => worker.folder(&open.place).and_then(unlink),
+            false => worker
+                .folder(&open.place)
+                .and_then(unlink)
+                .map(|(folder, old)| worker.remark_on_writers(&folder, name, old)),
         });
         if !stays && removed.is_ok() && open.strangers.first().is_some_and(|next| next.starts_with(name)) {
             open.gone_databases.insert(name.into());
@@ -548,6 +574,27 @@ fn identity_of(worker: &mut Worker, folder: &Arc<Place>, name: &[u8]) -> Result<
         // The target may also refuse the name for its length or its letters.
         Err(Errno::NOENT | Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ) => Ok(None),
         Err(errno) => Err(std::io::Error::from(errno).into()),
+    }
+}
+
+/// Needs no `/proc`, and so knows only one of the folder's paths.
+fn climbs_to_store(folder: BorrowedFd) -> io::Result<bool> {
+    let mut below = folder.try_clone_to_owned()?;
+    loop {
+        let above =
+            match fs::openat(&below, "..", OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
+            {
+                // A user may be given a folder below one that is closed to them.
+                Err(Errno::ACCESS) => return Ok(false),
+                opened => opened?,
+            };
+        if Status::of(above.as_fd())?.identity() == Status::of(below.as_fd())?.identity() {
+            return Ok(false);
+        }
+        if is_store(above.as_fd())? {
+            return Ok(true);
+        }
+        below = above;
     }
 }
 

@@ -26,7 +26,7 @@ use rustix::{
 use super::{
     aside::{Outline, Reason},
     attributes::Restorer,
-    caution::{ONLY_ADDED, OWN_KEY},
+    caution::{Clearance, ONLY_ADDED, OWN_KEY},
     databases::{Databases, Fate},
     displace::differs,
     draft::{Draft, Ready},
@@ -36,7 +36,7 @@ use super::{
     names::Names,
     old::{Guard, Mark, Old, Overwrite},
     place::{Entered, Place},
-    plan::{Closing, Destination, Folders, Link, Piece, Write},
+    plan::{Closing, Destination, Folders, Link, Original, Piece, Write},
     progress::{Notice, Problem, Progress, Remark},
     quota::blame_quota,
     sqlite,
@@ -181,11 +181,11 @@ impl<'a> Worker<'a> {
             (may_replace && parent.place.is_old()).then(|| Status::at(parent.as_fd(), &place.name, false));
         let old = old.filter(|old| *old != Err(Errno::NOENT)).transpose().map_err(io::Error::from)?;
         if let Some(old) = old.filter(|old| makes_way(old.file_type, place.role)) {
-            self.tools.ensure_accounted_for(&parent.place, &place.name)?;
+            let clearance = self.tools.ensure_accounted_for(&parent.place, &place.name)?;
             parent.ensure_verified()?;
             if old.file_type.is_file() {
                 parent.allow_changes();
-                ensure!(parent.remove(&place.name, seen)?, Io, "{CHANGED_MEANWHILE}");
+                ensure!(parent.remove(&place.name, seen, &clearance)?, Io, "{CHANGED_MEANWHILE}");
             }
         }
         let folder = parent.enter(place, may_replace)?;
@@ -351,15 +351,35 @@ impl<'a> Worker<'a> {
         if !self.publish_one(draft, &name, mtime)? {
             return Ok(None);
         }
+        self.note_published(&place, &name, original, to_lock).map(|()| Some(adorned))
+    }
+
+    pub fn note_published(
+        &mut self,
+        place: &Arc<Place>,
+        name: &[u8],
+        original: Option<Arc<Original>>,
+        to_lock: Option<Box<Entry>>,
+    ) -> Result<()> {
         if let Some(original) = original {
             if self.tools.overwrite.may_spare() || self.tools.guard.is_some() {
-                let found = Status::at(self.folder(&place)?.as_fd(), &name, false);
+                let found = Status::at(self.folder(place)?.as_fd(), name, false);
                 found.iter().for_each(|file| original.note_linked(file));
             }
             original.note_restored();
         }
         to_lock.into_iter().for_each(|entry| self.tools.to_lock.lock().push((place.clone(), *entry)));
-        Ok(Some(adorned))
+        Ok(())
+    }
+
+    /// For a file that has been replaced or deleted.
+    pub fn remark_on_writers(&mut self, folder: &Folder, name: &[u8], old: Option<Status>) {
+        if old.is_some_and(|old| old.file_type.is_file())
+            && !folder.ignores_writers()
+            && !folder.knows_writers()
+        {
+            self.remark(folder.place.path().join(name), Remark::ReplacedUnasked);
+        }
     }
 
     pub fn link(&mut self, links: Vec<Link>) -> Result<()> {
@@ -559,18 +579,26 @@ impl<'a> Worker<'a> {
         self.tools.ask_guard(|| draft.place.path().join(name))?;
         let has_changed =
             |old: &Status| !old.file_type.is_dir() && seen.is_some_and(|seen| differs(seen, old));
-        let keeps = |old: &Status| self.tools.spares(old, mtime) || has_changed(old);
         let old = draft.place.is_old().then(|| Status::at(folder.as_fd(), name, false));
         let old = old.filter(|old| *old != Err(Errno::NOENT)).transpose().map_err(io::Error::from)?;
-        if old.is_some_and(|old| !keeps(&old)) {
+        let mut clearance = old.and_then(|old| Clearance::of_placeholder(&folder, name, &old));
+        let is_placeholder = clearance.is_some();
+        let keeps = |old: &Status| {
+            !(is_placeholder && old.file_type.is_symlink()) && self.tools.spares(old, mtime)
+                || has_changed(old)
+        };
+        if !is_placeholder && old.is_some_and(|old| !keeps(&old)) {
             if self.leaves_key(&folder.place, name) {
                 return Ok(false);
             }
-            if let Err(objection) = self.tools.ensure_accounted_for(&folder.place, name) {
-                // A snapshot may have one folder under two paths, and `--overwrite always` compares nothing.
-                let is_there = Old::are_alike(&folder, [&draft.name(), name]);
-                progress.files.fetch_add(is_there.into(), Relaxed);
-                return if is_there { Ok(true) } else { Err(objection) };
+            match self.tools.ensure_accounted_for(&folder.place, name) {
+                Ok(given) => clearance = Some(given),
+                Err(objection) => {
+                    // A snapshot may have one folder under two paths, and `--overwrite always` compares nothing.
+                    let is_there = Old::are_alike(&folder, [&draft.name(), name]);
+                    progress.files.fetch_add(is_there.into(), Relaxed);
+                    return if is_there { Ok(true) } else { Err(objection) };
+                }
             }
         }
         if old.is_none() {
@@ -578,15 +606,12 @@ impl<'a> Worker<'a> {
         }
         let keeps = (overwrite.may_spare() || seen.is_some()).then_some(&keeps as _);
         let is_published = match old {
-            Some(_) => draft.publish_over(&folder, name, old, keeps)?,
+            Some(_) => draft.publish_over(&folder, name, old, keeps, clearance)?,
             None => draft.publish(&folder, name, keeps)?,
         };
         ensure!(is_published || overwrite.may_spare(), Io, "{CHANGED_MEANWHILE}");
         if is_published { &progress.files } else { &progress.skipped }.fetch_add(1, Relaxed);
-        let has_replaced = is_published && old.is_some_and(|old| old.file_type.is_file());
-        if has_replaced && *overwrite != Overwrite::Always && !folder.knows_writers() {
-            self.remark(folder.place.path().join(name), Remark::ReplacedUnasked);
-        }
+        self.remark_on_writers(&folder, name, old.filter(|_| is_published));
         Ok(is_published)
     }
 

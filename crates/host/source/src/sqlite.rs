@@ -25,6 +25,8 @@ const HEADERS: [&[u8]; SHARED_MEMORY] =
     [b"SQLite format 3\0", b"\x37\x7f\x06", b"\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"];
 /// Every size of a page is a multiple of this.
 const PAGE_UNIT: u64 = 512;
+/// Where a [placeholder](is_placeholder) leads. No file can be opened or made there.
+const NOWHERE: &[u8] = b"/dev/null/cairn-has-not-finished-restoring-this";
 
 /// The database of which `name` would be a log, and which part. Any other name is part 0 of itself.
 pub fn split(name: &[u8]) -> (&[u8], usize) {
@@ -32,11 +34,28 @@ pub fn split(name: &[u8]) -> (&[u8], usize) {
     (1..SUFFIXES.len()).find_map(as_log).unwrap_or((name, 0))
 }
 
-/// Like [`split`], but a database that is only named like a log is part 0 of itself.
+/// Like [`split`], but a database that is only named like a log is part 0 of itself. That takes proof, so a log that can't be
+/// read stays a log.
 pub fn split_in<'a>(folder: BorrowedFd, name: &'a [u8]) -> (&'a [u8], usize) {
+    let is_proven = || {
+        (0..SHARED_MEMORY).any(|part| probe(folder, name, part).unwrap_or(false))
+            || is_placeholder(folder, name)
+    };
     match split(name) {
-        (_, 1..) if is_database(folder, name) => (name, 0),
+        (_, 1..) if is_proven() => (name, 0),
         by_name => by_name,
+    }
+}
+
+/// The same for a name of a list that may hold files which the folder lacks. One whose own log `is_listed` is a database too.
+pub fn split_among<'a>(
+    folder: Option<BorrowedFd>,
+    name: &'a [u8],
+    is_listed: impl Fn(&[u8]) -> bool,
+) -> (&'a [u8], usize) {
+    match split(name) {
+        (_, 1..) if names_of(name)[1..].iter().any(|log| is_listed(log)) => (name, 0),
+        by_name => folder.map_or(by_name, |folder| split_in(folder, name)),
     }
 }
 
@@ -63,25 +82,31 @@ pub fn has_header(part: usize, start: &[u8]) -> bool {
 
 /// Whether the folder has a database of this name, or a log of one. What can't be read may be one.
 pub fn is_database(folder: BorrowedFd, database: &[u8]) -> bool {
-    (0..SHARED_MEMORY).any(|part| holds_data(folder, database, part))
+    (0..SHARED_MEMORY).any(|part| holds_data(folder, database, part)) || is_placeholder(folder, database)
 }
 
 /// The same for one part. Most other files are known by their size, without a read.
 pub fn holds_data(folder: BorrowedFd, database: &[u8], part: usize) -> bool {
-    let (Some(header), name) = (HEADERS.get(part), [database, SUFFIXES[part]].concat()) else { return false };
-    let begins_so = || -> io::Result<bool> {
-        let mut start = vec![0; header.len()];
-        File::from(inspect::open_file(folder, &name, false)?).read_exact(&mut start)?;
-        Ok(start == *header)
-    };
-    match status_of(folder, &name) {
-        Ok(Some(found)) if found.file_type.is_file() && found.size >= header.len() as u64 => {
-            (part > 0 || may_be_database(&found)) && begins_so().unwrap_or(true)
-        }
-        found => found.is_err(),
-    }
+    probe(folder, database, part).unwrap_or(true)
 }
 
+fn probe(folder: BorrowedFd, database: &[u8], part: usize) -> io::Result<bool> {
+    let (Some(header), name) = (HEADERS.get(part), [database, SUFFIXES[part]].concat()) else {
+        return Ok(false);
+    };
+    let may_be = |found: Status| match part {
+        0 => may_be_database(&found),
+        _ => found.file_type.is_file() && found.size >= header.len() as u64,
+    };
+    if !status_of(folder, &name)?.is_some_and(may_be) {
+        return Ok(false);
+    }
+    let mut start = vec![0; header.len()];
+    File::from(inspect::open_file(folder, &name, false)?).read_exact(&mut start)?;
+    Ok(start == *header)
+}
+
+/// By its size alone, which is all that shows of an encrypted one.
 pub fn may_be_database(file: &Status) -> bool {
     file.file_type.is_file() && has_whole_pages(file.size)
 }
@@ -90,17 +115,28 @@ pub fn has_whole_pages(size: u64) -> bool {
     size > 0 && size.is_multiple_of(PAGE_UNIT)
 }
 
-/// What has the name of each part now. A folder is no part.
+/// Whether it is the symlink that has a database's name while a restore or an undo changes its parts. SQLite fails on that
+/// before it looks at any log. It would apply the logs to a plain file, and discard them if the name were free.
+pub fn is_placeholder(folder: BorrowedFd, name: &[u8]) -> bool {
+    inspect::link_target(folder, name).is_ok_and(|target| target == NOWHERE)
+}
+
+pub fn make_placeholder(folder: BorrowedFd, name: &[u8]) -> Result<(), Errno> {
+    rustix::fs::symlinkat(NOWHERE, folder, name)
+}
+
+/// What has the name of each part now. A folder is no part, and nor is another database.
 pub fn look_at(folder: BorrowedFd, database: &[u8]) -> Result<[Option<Status>; 4], Errno> {
     let mut parts = [None; 4];
-    for (part, name) in parts.iter_mut().zip(names_of(database)) {
-        *part = status_of(folder, &name)?.filter(|it| !it.file_type.is_dir());
+    for (part, name) in names_of(database).iter().enumerate() {
+        let is_part = |it: &Status| !it.file_type.is_dir() && (part == 0 || split_in(folder, name).1 == part);
+        parts[part] = status_of(folder, name)?.filter(is_part);
     }
     Ok(parts)
 }
 
 /// `None` also for a name that the file system can't have.
-fn status_of(folder: BorrowedFd, name: &[u8]) -> Result<Option<Status>, Errno> {
+pub fn status_of(folder: BorrowedFd, name: &[u8]) -> Result<Option<Status>, Errno> {
     match Status::fresh_at(folder, name, false) {
         Err(Errno::NOENT | Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ) => Ok(None),
         found => found.map(Some),

@@ -54,7 +54,7 @@ fn no_kill_leaves_a_database_beside_the_log_of_another() -> Result<()> {
             rm -r app; cp -a ../later app
             strace -f -o /dev/null -e trace=renameat2 -e inject=renameat2:signal=KILL:when=$call "$0" restore latest $W --strip-prefix $W && break
             if cmp -s app/db ../saved/db; then own=saved; else own=later; fi
-            cmp app/db ../$own/db; [ ! -e app/db-wal ] || cmp app/db-wal ../$own/db-wal
+            if [ ! -L app/db ]; then cmp app/db ../$own/db; cmp app/db-wal ../$own/db-wal; fi
             find app -name '*db-wal*' -exec cat {} + >../logs; [ -s ../logs ]; in_place; [ $(rows) = 2 ]
         done
         [ $call -gt 3 -a $(rows) = 2 ]; [ "$(ls -A app | xargs)" = 'db db-notes db-shm db-wal' ]"#;
@@ -195,7 +195,7 @@ fn on_a_share_replaced_files_are_named_and_no_name_is_taken_blindly() -> Result<
         options='--overwrite never'; fails onto_share strace -f -o /dev/null -e trace=linkat -e inject=linkat:error=EPERM "$0"
         [ "$(find server -type f)" = server/new/file ]
         options=; echo later >share/page; onto_share "$0" 2>../said
-        [ $(grep -c 'replaced on a share' ../said) = 1 ]; grep 'page is replaced' ../said"#,
+        [ $(grep -c 'replaced on a share' ../said) = 1 ]; grep 'page is deleted or replaced' ../said"#,
     )
 }
 

@@ -71,7 +71,12 @@ fn only_the_pieces_that_differ_are_fetched_and_no_old_file_is_written_to() -> Re
     setxattr(at("marked"), "user.mark", b"1", XattrFlags::empty())?;
     fs::remove_file(at("link")).and_then(|()| symlink("else", at("link")))?;
 
-    let planned = scene.restore("target", &["--dry-run"])?.1.ok()?.stdout.replace(&scene.name(""), "");
+    let planned = scene
+        .restore("target", &["--dry-run"])?
+        .1
+        .ok()?
+        .stdout
+        .replace(crate::text(&at("")).trim_end_matches('/'), "");
     let expected = "U |M /cut|M /grown|M /link|M /long|U /marked|M /middle|U /open|M /small|M /sparse|M /tiny|U /touched|";
     assert_eq!(planned.replace('\n', "|"), expected);
     let held = ["long", "open"].map(|name| File::open(at(name)).unwrap());

@@ -40,7 +40,7 @@ pub fn rot(folder: &Path, needle: &[u8]) -> Result<usize> {
 }
 
 /// Damages the only copy of the chunk that holds exactly `content`. Equal chunks are stored as equal bytes.
-fn rot_chunk(scene: &Scene, content: &[u8]) -> Result<()> {
+pub(super) fn rot_chunk(scene: &Scene, content: &[u8]) -> Result<()> {
     let mut stored = Vec::new();
     Chunk::data(&Rogue::new(&scene.host)?.keys, content.to_vec().into()).seal_into(&mut stored)?;
     // A block's checksum may lie across one of these.

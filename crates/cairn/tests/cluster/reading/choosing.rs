@@ -103,7 +103,7 @@ fn delete_removes_what_a_dry_run_lists_and_nothing_outside_what_was_chosen() -> 
     before.expect_same(&Manifest::of(&target)?)?;
     let expected = "U |- /INDEX|+ /index|T /lib|+ /lib/code|- /link|- /new/shell|- /page|T /page|- /page/in|- /page/in/the|\
         - /page/in/the/way|";
-    assert_eq!(planned.replace(&scene.name("www"), "").replace('\n', "|"), expected);
+    assert_eq!(planned.replace(text(&target.join("www")), "").replace('\n', "|"), expected);
 
     assert_eq!(restore(&scene, &target, &[&options[..], &["--json"]].concat())?.ok()?.json()?["deleted"], 7);
     assert_eq!(

@@ -353,9 +353,9 @@ fn what_was_left_out_of_a_folder_is_spared_after_the_folder_has_moved() -> Resul
             cairn backup $named --exclude $W/host/var/www/uploads
             for moved in var var/www var/www/uploads; do
                 mv host/$moved host/home/moved; ln -sr host/home/moved host/$moved; put host/home/new host/var/www/new
-                if [ "$named" != host -a $moved = var/www ]; then
+                if [ "$named" != host -a $moved != var/www/uploads ]; then
                     fails in_place --delete; [ -e host/var/www/new ]
-                    cairn restore latest host/home/moved --strip-prefix $W/host/var/www --delete
+                    cairn restore latest host/home/moved --strip-prefix $W/host/$moved --delete
                 else
                     in_place --delete
                 fi

@@ -3,6 +3,8 @@
 mod access;
 mod browser;
 mod console;
+mod damaged;
+mod databases_undone;
 mod erased;
 mod guide;
 mod pages;

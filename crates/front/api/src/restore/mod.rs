@@ -52,8 +52,8 @@ pub struct Request {
     pub ownership: Ownership,
     /// Removes from the restored folders what the snapshot lacks.
     pub delete: bool,
-    /// Replaces and deletes files even if some of the snapshot can't be read. It is off because one of those files may be the
-    /// last copy of what is lost. Turn it on once you have looked for such a copy. See `journal/accountable-restores.md`.
+    /// Replaces and deletes files even if some of the snapshot is flawed or can't be read. It is off because one of those may be the
+    /// last sound copy. Turn it on once you have looked for such a copy. See `journal/accountable-restores.md`.
     pub despite_damage: bool,
     pub guard: Option<Guard>,
     /// See [`engine::Request::refuses_links`].
@@ -162,6 +162,7 @@ async fn restore_pinned(
     }
     let is_whole = chosen.is_empty() && excluded.is_none() && views.is_empty();
     watcher.begin(progress.clone(), is_whole.then_some(pinned.details.bytes))?;
+    let flaws = shortcomings(pinned, &chosen).flaws;
     let work = engine::Request {
         backed_up: &pinned.covered_paths().await?,
         chosen: &chosen,
@@ -172,6 +173,7 @@ async fn restore_pinned(
         all_views: pinned.views(),
         gaps: &pinned.gaps(),
         followed: pinned.surroundings().followed,
+        flawed: flaws.iter().filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok()).collect(),
         key_files: call.key_files(),
         despite_damage: request.despite_damage,
         owners: request.ownership.owners(pinned).await?,
@@ -216,7 +218,6 @@ async fn restore_pinned(
         )),
     }
     changes.sort_by(|a, b| a.path.cmp(&b.path));
-    let flaws = shortcomings(pinned, &chosen).flaws.into_iter();
     Ok(Restored {
         snapshot: pinned.snapshot.id,
         files: progress.files.load(Relaxed),
@@ -226,7 +227,7 @@ async fn restore_pinned(
         deleted: progress.deleted.load(Relaxed),
         failed,
         problems,
-        flaws: flaws.map(|FlawedFile { path, problem }| Flaw { path, problem }).collect(),
+        flaws: flaws.into_iter().map(|FlawedFile { path, problem }| Flaw { path, problem }).collect(),
         changes: request.dry_run.then_some(changes),
     })
 }
@@ -248,7 +249,7 @@ fn pass_on(call: &Call, path: &SnapshotPath, remark: Remark) {
         ),
         Remark::ReplacedUnasked => call.note(
             Topic::ReplacedOnShare,
-            format!("{path} is replaced on a share; restart any program that has it open"),
+            format!("{path} is deleted or replaced on a share; restart any program that has it open"),
         ),
         Remark::DiffersFrom(first) => call.note(
             Topic::SplitLink,

@@ -1,7 +1,7 @@
 //! What a customer may read of their folder in a snapshot. The backup read it as root, so it may hold what they never
 //! could open: a file of root's, a hard link to a neighbour's, or a mount.
 
-use cairn_core::{ErrorCode, Result, ensure, error};
+use cairn_core::{Context, ErrorCode, ErrorKind, Result, ensure, error};
 use cairn_format::{
     acl::{self, ACCESS_ACL, Rule},
     nfs4_acl,
@@ -87,6 +87,8 @@ pub struct Survey {
     pub bytes: u64,
     /// What the owner may not read. Neither these nor their contents are counted.
     pub closed: Vec<SnapshotPath>,
+    /// The folders whose listings the store has lost. What they hold hasn't been judged.
+    pub lost: Vec<SnapshotPath>,
 }
 
 impl Survey {
@@ -96,6 +98,18 @@ impl Survey {
         owner: Option<&Owner>,
         tree: &Tree,
         paths: &[SnapshotPath],
+        is_enough: impl Fn(&Self) -> bool,
+        note: impl FnMut(&SnapshotPath, &Entry),
+    ) -> Result<Self> {
+        Self::past_damage(owner, tree, paths, |_| false, is_enough, note).await
+    }
+
+    /// The same, but a lost folder that the caller `can_spare` is only noted.
+    pub async fn past_damage(
+        owner: Option<&Owner>,
+        tree: &Tree,
+        paths: &[SnapshotPath],
+        can_spare: impl Fn(&SnapshotPath) -> bool,
         is_enough: impl Fn(&Self) -> bool,
         mut note: impl FnMut(&SnapshotPath, &Entry),
     ) -> Result<Self> {
@@ -108,7 +122,16 @@ impl Survey {
                 continue;
             }
             match step {
-                Step::LostEntries(error) => return Err(error),
+                Step::LostEntries(error) if error.is(ErrorKind::Unavailable) => return Err(error),
+                Step::LostEntries(_) if survey.lost.last() == Some(walk.folder()) => {}
+                Step::LostEntries(_) if survey.lost.len() < MAX_CLOSED && can_spare(walk.folder()) => {
+                    survey.lost.push(walk.folder().clone());
+                }
+                Step::LostEntries(error) => {
+                    return Err(error).context(|| {
+                        format!("the backup of {} is damaged; choose other files", walk.folder())
+                    });
+                }
                 Step::Entry(entry) if owner.is_none_or(|owner| may_read(owner, &entry)) => {
                     note(walk.folder(), &entry);
                     survey.entries += 1;

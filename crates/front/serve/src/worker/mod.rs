@@ -105,9 +105,13 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let (owner, home) = (&order.account.owner, &order.account.owner.folder.0);
     if let Some(saved) = saved {
         let giver = become_customer(owner, saved.owners())?;
-        return saved.put_back(&Home::open(home)?.into(), draft, order.follows_failure, &giver, follower);
+        let (home, ledger) = (Home::open(home)?.into(), call.ledger()?);
+        let step = ledger.env().step("serve.saved");
+        return saved.put_back(&home, draft, order.follows_failure, &giver, follower, step).await;
     }
-    let mut plan = follower.unless_cancelled(Duration::ZERO, Plan::make(call, owner, &order.task)).await?;
+    let mut plan = follower
+        .unless_cancelled(Duration::ZERO, Plan::make(call, owner, &order.task, draft.is_some()))
+        .await?;
     let (mode, mut foreign) = (order.task.mode, std::mem::take(&mut plan.foreign));
     follower.progress.lock().total_bytes = Some(plan.bytes);
     let unfinished = unfinished::paths_of(&order.failed);
@@ -125,6 +129,8 @@ async fn carry_out(call: &Call, order: &Order, follower: &Follower) -> Result<()
     let mut request = plan.request(&home, mode, copy.as_ref());
     let mut unchosen_logs = Vec::new();
     if let Some(draft) = draft {
+        // The undo point holds whatever a flawed file replaces.
+        request.despite_damage = true;
         let changes_modes = matches!(mode, Mode::Merge | Mode::Replace);
         let opened = if changes_modes { undo::open_folders(&home, &asked, &giver) } else { Vec::new() };
         let saving = async {

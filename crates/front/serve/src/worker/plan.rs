@@ -58,19 +58,21 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub async fn make(call: &Call, owner: &Owner, task: &Task) -> Result<Self> {
+    /// A folder that the store has lost is left out, unless the restore could destroy the last copy of one of its files.
+    pub async fn make(call: &Call, owner: &Owner, task: &Task, has_undo_point: bool) -> Result<Self> {
         let mut plan = Self {
             which: Which { snapshot: task.snapshot.clone(), ..Which::default() },
             paths: task.paths.iter().map(|path| path.0.clone()).collect(),
             ..Self::default()
         };
         let pinned = plan.which.open(call, Purpose::Restore(&plan.paths)).await?;
-        let surveyed = plan.survey(&pinned, owner).await;
+        let destroys = matches!(task.mode, Mode::Merge | Mode::Replace) && !has_undo_point;
+        let surveyed = plan.survey(&pinned, owner, destroys).await;
         pinned.release().await;
         surveyed.map(|()| plan)
     }
 
-    async fn survey(&mut self, pinned: &Pinned, owner: &Owner) -> Result<()> {
+    async fn survey(&mut self, pinned: &Pinned, owner: &Owner, destroys: bool) -> Result<()> {
         self.paths = with_saved_logs(&pinned.tree, &self.paths).await?;
         let (paths, tree, links) = (&self.paths, &pinned.tree, pinned.links());
         let (covered, lacks) = (pinned.covered_paths().await?, Lacks::of(&pinned.snapshot, tree)?);
@@ -96,24 +98,20 @@ impl Plan {
                 self.passed.insert(path, 0o700 | mode & (0o707 | for_group));
             }
         };
-        let Survey { bytes, closed, .. } = Survey::of(Some(owner), tree, paths, |_| false, note).await?;
+        let can_spare = |folder: &SnapshotPath| !destroys && pattern_for(folder, paths).is_some();
+        let Survey { bytes, closed, lost, .. } =
+            Survey::past_damage(Some(owner), tree, paths, can_spare, |_| false, note).await?;
         for path in &closed {
-            // No pattern keeps out what was asked for by name, and none can name bytes that aren't text.
-            let text = str::from_utf8(path.relative())
-                .ok()
-                .filter(|text| text.trim_end() == text.trim_end_matches(' '));
-            let text = text.filter(|text| !text.contains(char::is_control));
-            let text = text.filter(|_| !paths.iter().any(|asked| path.contains(asked)));
-            let text = text.ok_or_else(|| {
+            self.excludes.push(pattern_for(path, paths).ok_or_else(|| {
                 error!(Denied, "{path} belonged to another user; choose the files beside it")
-            })?;
-            // The name may have an invisible character, which a pattern must escape.
-            let escaped = |next: char| (!next.is_ascii()).then_some('\\').into_iter().chain([next]);
-            self.excludes
-                .push(format!("/{}", String::from_iter(literal_pattern(text).chars().flat_map(escaped))));
+            })?);
             self.problems.push(format!(
                 "{path}: left out, as it belonged to another user and this account couldn't read it"
             ));
+        }
+        for path in &lost {
+            self.excludes.extend(pattern_for(path, paths));
+            self.problems.push(format!("{path}: left out, as its backup is damaged; try another backup"));
         }
         (self.bytes, self.closed) = (bytes, closed);
         Ok(())
@@ -215,4 +213,15 @@ impl Plan {
             }
         }
     }
+}
+
+/// No pattern keeps out what was `asked` for by name, and none can name bytes that aren't text.
+fn pattern_for(path: &SnapshotPath, asked: &[SnapshotPath]) -> Option<String> {
+    let text =
+        str::from_utf8(path.relative()).ok().filter(|text| text.trim_end() == text.trim_end_matches(' '));
+    let text = text.filter(|text| !text.contains(char::is_control));
+    let text = text.filter(|_| !asked.iter().any(|asked| path.contains(asked)))?;
+    // The name may have an invisible character, which a pattern must escape.
+    let escaped = |next: char| (!next.is_ascii()).then_some('\\').into_iter().chain([next]);
+    Some(format!("/{}", String::from_iter(literal_pattern(text).chars().flat_map(escaped))))
 }

@@ -199,7 +199,7 @@ fn discard(
     fs::fchmod(closed, Mode::RWXU | IS_SPENT)?;
     for record in record::list(closed)? {
         if record.reason == Reason::Kept {
-            let kept = displace::random_name_beside(record.name(), ".aside");
+            let kept = displace::random_name_beside(record.name(), displace::ASIDE);
             move_to_free(closed, &record.own_name, folder, &kept)?;
             note_kept(record.name(), kept);
         } else {

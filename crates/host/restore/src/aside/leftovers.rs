@@ -60,10 +60,11 @@ impl Leftovers {
     pub fn keeps(&self, folder: &Place, name: &[u8]) -> bool {
         let disputed = self.disputed.read();
         !disputed.is_empty()
-            && folder
-                .entered
-                .get()
-                .is_some_and(|it| disputed.contains(&(it.identity, sqlite::split(name).0.into())))
+            && folder.entered.get().is_some_and(|it| {
+                [name, sqlite::split(name).0]
+                    .iter()
+                    .any(|name| disputed.contains(&(it.identity, name.to_vec())))
+            })
     }
 
     /// What lies behind a detour isn't beneath the folder above, and so needs a claim of its own.
@@ -150,8 +151,8 @@ impl Leftovers {
         for name in found {
             let settled = fs::fstat(folder).map_err(io::Error::from).and_then(|own| {
                 let cleared = settle_one(folder, path, &name, target.unique_number(), leads_on)?;
-                let disputed = |name: &Vec<u8>| ((own.st_dev, own.st_ino), sqlite::split(name).0.to_vec());
-                self.disputed.write().extend(cleared.staying.iter().map(disputed));
+                let names = cleared.staying.iter().flat_map(|name| [&name[..], sqlite::split(name).0]);
+                self.disputed.write().extend(names.map(|name| ((own.st_dev, own.st_ino), name.to_vec())));
                 returned += cleared.returned;
                 Ok(cleared.notices)
             });

@@ -187,6 +187,13 @@ impl Aside {
         verdict
     }
 
+    /// Gives a file its name again, after [`Self::replace`] has given that to a placeholder.
+    pub fn give_back(&self, folder: &Folder, name: &[u8]) -> io::Result<()> {
+        let placeholder = Outline::of(&Status::at(folder.as_fd(), name, false)?);
+        let record = record::name(Reason::Replaced(placeholder), name);
+        Ok(fs::renameat(self.closed_in(folder)?, record, folder, name)?)
+    }
+
     /// Takes `name` from anything but a folder, and says whether it has.
     pub fn take(
         &self,

@@ -1,6 +1,10 @@
 //! Returns the files of one closed folder to their names. It removes only what the restore has made and nobody has changed.
 
-use std::{io, os::fd::BorrowedFd};
+use std::{
+    collections::{BTreeMap, HashSet},
+    io,
+    os::fd::BorrowedFd,
+};
 
 use cairn_source::inspect::Status;
 use rustix::{
@@ -16,6 +20,7 @@ use crate::{displace, sqlite};
 
 const HAS_CHANGED: &str = "what has its name now, or its database's, has changed since";
 
+#[derive(Clone, Copy)]
 enum Step {
     /// The restored file leaves a name that was free.
     Remove(Outline),
@@ -31,20 +36,21 @@ pub fn put_back(
     closed: BorrowedFd,
     returned: &mut u64,
 ) -> rustix::io::Result<Vec<(Vec<u8>, io::Error)>> {
-    let mut records = record::list(closed)?;
-    // As in a restore, no kill may leave a database beside another's log. So its added logs go first, and its own come last.
-    let order = |record: &Record| {
-        let (database, part) = sqlite::split(record.name());
-        (
-            database.to_vec(),
-            if matches!(record.reason, Reason::Added(_)) { -(part as i8) } else { 1 + part as i8 },
-        )
-    };
-    records.sort_by_cached_key(order);
+    let records = record::list(closed)?;
+    let names = HashSet::<&[u8]>::from_iter(records.iter().map(Record::name));
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for record in &records {
+        let (database, part) = sqlite::split_among(Some(folder), record.name(), |log| names.contains(log));
+        groups.entry(database).or_default().push((part, record));
+    }
     let mut staying = Vec::new();
-    for group in records.chunk_by(|one, other| sqlite::split(one.name()).0 == sqlite::split(other.name()).0) {
-        if let Err(cause) = put_back_group(folder, closed, group, returned) {
-            staying.push((group[0].name().into(), cause));
+    for (database, mut group) in groups {
+        // No kill may leave a database beside another's log. So its added logs go first, and its own come last.
+        group.sort_by_key(|&(part, record)| {
+            if matches!(record.reason, Reason::Added(_)) { -(part as i8) } else { 1 + part as i8 }
+        });
+        if let Err(cause) = put_back_group(folder, closed, database, &group, returned) {
+            staying.push((group[0].1.name().into(), cause));
         }
     }
     Ok(staying)
@@ -54,11 +60,13 @@ pub fn put_back(
 fn put_back_group(
     folder: BorrowedFd,
     closed: BorrowedFd,
-    group: &[Record],
+    database: &[u8],
+    group: &[(usize, &Record)],
     returned: &mut u64,
 ) -> io::Result<()> {
-    for (record, step) in plan(folder, closed, group)? {
+    for (record, step) in plan(folder, closed, database, group)? {
         let (name, own_name) = (record.name(), &record.own_name[..]);
+        let is_old_file = !matches!(step, Step::Remove(_)) && !sqlite::is_placeholder(closed, own_name);
         let is_done = match step {
             Step::Remove(ours) => displace::remove(folder, name, &|found| Outline::of(found) != ours)?,
             Step::Return => move_to_free(closed, own_name, folder, name).map(|()| true)?,
@@ -73,10 +81,10 @@ fn put_back_group(
         if !is_done {
             return Err(io::Error::other(HAS_CHANGED));
         }
-        *returned += u64::from(!matches!(step, Step::Remove(_)));
+        *returned += u64::from(is_old_file);
     }
     // Only restored files and empty notes are left.
-    group.iter().try_for_each(|record| match fs::unlinkat(closed, &record.own_name, AtFlags::empty()) {
+    group.iter().try_for_each(|(_, record)| match fs::unlinkat(closed, &record.own_name, AtFlags::empty()) {
         Err(Errno::NOENT) => Ok(()),
         removed => Ok(removed?),
     })
@@ -85,20 +93,23 @@ fn put_back_group(
 fn plan<'a>(
     folder: BorrowedFd,
     closed: BorrowedFd,
-    group: &'a [Record],
+    database: &[u8],
+    group: &[(usize, &'a Record)],
 ) -> io::Result<Vec<(&'a Record, Step)>> {
     let mut waiting = Vec::new();
-    for record in group.iter().filter(|it| !matches!(it.reason, Reason::Added(_) | Reason::Seen(_))) {
+    for &(part, record) in
+        group.iter().filter(|(_, it)| !matches!(it.reason, Reason::Added(_) | Reason::Seen(_)))
+    {
         let held = outline_at(closed, &record.own_name)?.ok_or(Errno::NOENT)?;
-        waiting.extend((record.reason != Reason::Replaced(held)).then_some((record, held)));
+        waiting.extend((record.reason != Reason::Replaced(held)).then_some((part, record, held)));
     }
     if waiting.is_empty() {
         return Ok(Vec::new());
     }
-    let (database, mut live, mut steps) = (sqlite::split(group[0].name()).0, [None; 4], Vec::new());
+    let (mut live, mut steps) = ([None; 4], Vec::new());
     let is_database = sqlite::is_database(folder, database);
     for (part, name) in sqlite::names_of(database).iter().enumerate() {
-        let reasons = Vec::from_iter(group.iter().filter(|it| it.name() == name).map(|it| it.reason));
+        let reasons = Vec::from_iter(group.iter().filter(|it| it.0 == part).map(|it| it.1.reason));
         if is_database || !reasons.is_empty() {
             displace::ensure_unused(folder, name)
                 .or_else(|cause| outline_at(folder, name)?.map_or(Ok(()), |_| Err(cause)))?;
@@ -111,20 +122,31 @@ fn plan<'a>(
             return Err(io::Error::other(HAS_CHANGED));
         }
     }
-    let part_of = |record: &Record| sqlite::split(record.name()).1;
-    for record in group {
-        if let Some(ours) = live[part_of(record)].take_if(|found| record.reason == Reason::Added(*found)) {
-            steps.push((record, Step::Remove(ours)));
+    let remove_added = |live: &mut [Option<Outline>; 4], steps: &mut Vec<_>| {
+        for &(part, record) in group {
+            if let Some(ours) = live[part].take_if(|found| record.reason == Reason::Added(*found)) {
+                steps.push((record, Step::Remove(ours)));
+            }
         }
-    }
-    // A folder that the snapshot has under two paths may have had one name replaced twice.
+    };
+    remove_added(&mut live, &mut steps);
+    // A name may have been replaced twice: by a placeholder first, or in a folder that the snapshot has under two paths.
     while !waiting.is_empty() {
-        let follows = |record: &Record| {
-            live[part_of(record)].is_none_or(|found| record.reason == Reason::Replaced(found))
+        let follows = |&(part, record, _): &(usize, &Record, _)| {
+            live[part].is_none_or(|found| record.reason == Reason::Replaced(found))
         };
-        let next = waiting.iter().position(|(record, _)| follows(record));
-        let (record, held) = waiting.remove(next.ok_or_else(|| io::Error::other(HAS_CHANGED))?);
-        steps.push((record, live[part_of(record)].replace(held).map_or(Step::Return, Step::Swap)));
+        let next = waiting.iter().position(follows);
+        let (part, record, held) = waiting.remove(next.ok_or_else(|| io::Error::other(HAS_CHANGED))?);
+        steps.push((record, live[part].replace(held).map_or(Step::Return, Step::Swap)));
+    }
+    remove_added(&mut live, &mut steps);
+    // The placeholder that covered the logs while they went covers them while they return.
+    let (mut main, logs): (Vec<_>, Vec<_>) =
+        steps.iter().copied().partition(|(record, _)| record.name() == database);
+    let returning = main.first().filter(|(record, _)| sqlite::is_placeholder(closed, &record.own_name));
+    if returning.is_some() || sqlite::is_placeholder(folder, database) {
+        let last = main.split_off(returning.iter().count());
+        steps = [main, logs, last].concat();
     }
     Ok(steps)
 }

@@ -51,6 +51,7 @@ fn only_one_write_may_finish_a_draft() {
         entry: long_file(),
         is_named: false,
         has_database: false,
+        is_part: false,
         original: None,
     });
     let finishes = |offset, pieces| {

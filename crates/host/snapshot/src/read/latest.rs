@@ -223,7 +223,10 @@ impl Wanted<'_> {
                 continue;
             }
             let tree = tree_of(&candidate);
-            let held = match try_join_all(paths.iter().map(|path| Held::at(&tree, path))).await {
+            // A job that is asked for as a whole must have files too.
+            let whole = (paths.is_empty() && self.job.is_some()).then(SnapshotPath::root);
+            let held = match try_join_all(paths.iter().chain(&whole).map(|path| Held::at(&tree, path))).await
+            {
                 // Only a search for more than an empty folder has led this far back.
                 Err(error)
                     if error.is(ErrorKind::Corrupt) && best.as_ref().is_some_and(|(best, _)| best.covers) =>
@@ -243,7 +246,8 @@ impl Wanted<'_> {
                 has_files: held.is_empty() || held.iter().any(Held::has_files),
                 is_right_kind,
                 // A folder of dumps says nothing of the host's folder of that name.
-                covers: covers && !(candidate.is_stream && held.contains(&Held::FullFolder)),
+                covers: covers
+                    && !(candidate.is_stream && whole.is_none() && held.contains(&Held::FullFolder)),
             };
             if !held.contains(&Held::Nothing) && is_better(fit) {
                 best = Some((fit, candidate));

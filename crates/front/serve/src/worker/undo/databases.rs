@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, io, os::fd::AsFd};
 
 use cairn_api::diff::Difference;
-use cairn_restore::{displace, sqlite};
+use cairn_restore::displace;
 use cairn_snapshot::read::{Change, SnapshotPath};
+use cairn_source::{inspect::Status, sqlite};
 
 use crate::worker::home::{Home, name_of};
 
@@ -17,31 +18,38 @@ pub struct Database {
 
 impl Database {
     pub fn ensure_unused(&self, home: &Home) -> io::Result<()> {
-        let folder = home.folder(&self.parts[0].parent())?;
+        // If the folder can't be opened, nothing in it can be changed either.
+        let Ok(folder) = home.folder(&self.parts[0].parent()) else { return Ok(()) };
         self.parts.iter().try_for_each(|part| displace::ensure_unused(folder.as_fd(), name_of(part)))
     }
 }
 
-/// The paths that the parts of a database would have, if `path` were one of them.
-pub fn parts_with(path: &SnapshotPath) -> [SnapshotPath; 4] {
-    sqlite::names_of(sqlite::split(name_of(path)).0).map(|name| path.parent().join(&name))
-}
-
-/// Those that any of the paths is a part of. One that holds no data now counts if any of its parts `held_data`.
+/// Those that any of the paths is a part of. One that holds no data now counts if its parts `held_data`.
 pub fn among<'a>(
     home: &Home,
     paths: impl Iterator<Item = &'a SnapshotPath>,
-    held_data: impl Fn(&SnapshotPath) -> bool,
+    held_data: impl Fn(&[SnapshotPath; 4]) -> bool,
 ) -> Vec<Database> {
-    let below_home = paths.filter(|path| **path != home.path);
-    let named = BTreeSet::from_iter(below_home.map(|path| (path.parent(), sqlite::split(name_of(path)).0)));
-    let find = |(above, name): (SnapshotPath, &[u8])| {
-        let folder = home.folder(&above).ok()?;
-        let has_data = std::array::from_fn(|part| sqlite::holds_data(folder.as_fd(), name, part));
-        let parts = sqlite::names_of(name).map(|it| above.join(&it));
-        (has_data.contains(&true) || parts.iter().any(&held_data)).then_some(Database { parts, has_data })
+    let paths = BTreeSet::from_iter(paths.filter(|path| **path != home.path));
+    let database_of = |path: &&'a SnapshotPath| {
+        let (above, name) = (path.parent(), name_of(path));
+        let folder = (sqlite::split(name).1 > 0).then(|| home.folder(&above).ok()).flatten();
+        let is_listed = |log: &[u8]| paths.contains(&above.join(log));
+        let (database, _) = sqlite::split_among(folder.as_ref().map(AsFd::as_fd), name, is_listed);
+        (above, database)
     };
-    named.into_iter().filter_map(find).collect()
+    let find = |(above, name): (SnapshotPath, &[u8])| {
+        let (parts, mut has_data) = (sqlite::names_of(name).map(|it| above.join(&it)), [false; 4]);
+        if let Ok(folder) = home.folder(&above) {
+            has_data = std::array::from_fn(|part| sqlite::holds_data(folder.as_fd(), name, part));
+            // An encrypted one has no header.
+            let has_log = (1..sqlite::SHARED_MEMORY).any(|log| has_data[log] || paths.contains(&parts[log]));
+            has_data[0] |= has_log
+                && Status::at(folder.as_fd(), name, false).is_ok_and(|it| sqlite::may_be_database(&it));
+        }
+        (has_data.contains(&true) || held_data(&parts)).then_some(Database { parts, has_data })
+    };
+    BTreeSet::from_iter(paths.iter().map(database_of)).into_iter().filter_map(find).collect()
 }
 
 /// The parts of those that hold data. An undo needs them also if its task didn't touch them, as a log is of use only with them.

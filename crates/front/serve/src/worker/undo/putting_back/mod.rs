@@ -1,6 +1,8 @@
 //! The undo. It changes a path only if that is as the task left it, and replaces each file whole, by a rename. So it can be
 //! stopped at any moment, and running it again completes it.
 
+mod together;
+
 use std::{
     collections::{BTreeSet, HashMap},
     fs::File,
@@ -21,7 +23,8 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Draft, Intent, Item, Record, Saved, databases};
+use self::together::{Unit, is_placeholder};
+use super::{Draft, Intent, Item, Record, Saved};
 use crate::{
     text::local,
     worker::{Follower, groups::GroupGiver, home::Home},
@@ -48,12 +51,15 @@ struct Step<'a> {
     before: Option<&'a Item>,
     found: Option<Item>,
     action: Action,
-    /// It is a log whose database is put back too. It goes first, so that no kill leaves it beside that.
-    makes_way: bool,
+    /// It is put back together with the other parts of a database.
+    is_joined: bool,
+    /// That database, for the first of those.
+    unit: Option<Unit>,
 }
 
 struct Undo<'a> {
     data: &'a File,
+    steps: &'a [Step<'a>],
     home: &'a Home,
     giver: &'a GroupGiver,
     follower: &'a Follower,
@@ -154,80 +160,26 @@ impl Saved {
                 continue;
             };
             let is_lacking = needed.remove(path) && found.is_none();
-            let action = if is_lacking { Action::PutBack } else { record.action(found.as_ref()) };
+            let is_unfinished = found.as_ref().is_some_and(|found| is_placeholder(home, path, found));
+            let action =
+                if is_lacking || is_unfinished { Action::PutBack } else { record.action(found.as_ref()) };
             needed.extend((action == Action::PutBack && before.is_some()).then(|| path.parent()));
-            steps.push(Step { path, before, found, action, makes_way: false });
+            steps.push(Step { path, before, found, action, is_joined: false, unit: None });
         }
         steps.reverse();
-        self.spare_databases(home, &mut steps, follower);
+        self.join_databases(home, &mut steps, follower);
         Ok(steps)
     }
 
-    /// An SQLite database and its logs are put back only together, and only if all are as the task left them.
-    fn spare_databases(&self, home: &Home, steps: &mut [Step], follower: &Follower) {
-        let places_of = |steps: &[Step], parts: &[SnapshotPath; 4]| {
-            parts.each_ref().map(|path| steps.binary_search_by(|it| it.path.cmp(path)).ok())
-        };
-        let is_due = |steps: &[Step], place: Option<usize>| {
-            place.is_some_and(|it| steps[it].action == Action::PutBack)
-        };
-        // A part that the task didn't touch, and that has gone since, returns with the others.
-        for place in 0..steps.len() {
-            let Step { path, before, found, .. } = &steps[place];
-            if found.is_none()
-                && before.is_some_and(|it| it.file_type().is_file())
-                && self.records[*path].intent == Intent::Pass
-                && places_of(steps, &databases::parts_with(path)).into_iter().any(|part| is_due(steps, part))
-            {
-                steps[place].action = Action::PutBack;
-            }
-        }
-        let due = steps.iter().filter(|step| step.action == Action::PutBack).map(|step| step.path);
-        // A program that finds its database gone makes an empty one, beside which SQLite would discard the log.
-        let held_data = |path: &SnapshotPath| {
-            let record = self.records.get(path).filter(|record| record.intent == Intent::Pass);
-            record.and_then(|record| record.before.as_ref()).is_some_and(|it| it.file_type().is_file())
-        };
-        for database in databases::among(home, due, held_data) {
-            let places = places_of(steps, &database.parts);
-            let has_changed =
-                |(place, has_data): (&Option<usize>, bool)| match place.map(|place| &steps[place]) {
-                    Some(step) if self.records[step.path].intent == Intent::Pass => {
-                        // An undo that was stopped may have put it back as a new file.
-                        step.found.as_ref().is_some_and(|found| {
-                            step.before.is_none_or(|it| {
-                                it.version() != found.version() && !found.likeness.is_file_like(it.likeness)
-                            })
-                        })
-                    }
-                    Some(step) => step.action == Action::Spare,
-                    None => has_data,
-                };
-            let changed = places.iter().zip(database.has_data).position(has_changed);
-            let unused = database.ensure_unused(home).map_err(|cause| cause.to_string());
-            if let Some(cause) =
-                unused.err().or(changed.map(|part| format!("{} is {CHANGED}", database.parts[part])))
-            {
-                places.into_iter().flatten().for_each(|place| steps[place].action = Action::Nothing);
-                let path = &database.parts[0];
-                follower
-                    .progress
-                    .lock()
-                    .add_problem(format!("{path}: this SQLite database and its logs all stay: {cause}"));
-            } else if is_due(steps, places[0]) {
-                places[1..].iter().flatten().for_each(|&log| steps[log].makes_way = true);
-            }
-        }
-    }
-
-    /// `draft` is the undo's own point. See [`Order::follows_failure`](crate::worker::Order::follows_failure).
-    pub(in crate::worker) fn put_back(
+    /// `draft` is the undo's own point, and `saved` is awaited once that is whole. See [`Order::follows_failure`](crate::worker::Order::follows_failure).
+    pub(in crate::worker) async fn put_back(
         mut self,
         home: &Arc<Home>,
         draft: Option<Draft>,
         follows_failure: bool,
         giver: &GroupGiver,
         follower: &Follower,
+        saved: impl Future<Output = ()>,
     ) -> Result<()> {
         self.meet_folders(home, giver, follows_failure);
         let prepared = self.steps(home, follower).and_then(|steps| {
@@ -239,9 +191,18 @@ impl Saved {
         });
         super::close_folders(home, giver)?;
         let (names, steps) = prepared?;
+        saved.await;
         follower.begin_writing()?;
-        let mut undo =
-            Undo { data: &self.data, home, giver, follower, follows_failure, names, devices: HashMap::new() };
+        let mut undo = Undo {
+            data: &self.data,
+            steps: &steps,
+            home,
+            giver,
+            follower,
+            follows_failure,
+            names,
+            devices: HashMap::new(),
+        };
         let outcome = (undo.each(steps.iter(), Undo::open_folder))
             .and_then(|()| undo.each(steps.iter().rev(), Undo::clear))
             .and_then(|()| undo.each(steps.iter(), Undo::make));
@@ -338,11 +299,13 @@ impl Undo<'_> {
 
     /// Removes what no rename will replace.
     fn clear(&mut self, step: &Step) -> Result<()> {
+        if step.is_joined {
+            return self.clear_database(step);
+        }
         let Some(found) = step.found.as_ref().filter(|_| step.action == Action::PutBack) else {
             return Ok(());
         };
-        let is_deleted = found.is_folder() || step.before.is_none_or(Item::is_folder);
-        if is_deleted || step.makes_way {
+        if found.is_folder() || step.before.is_none_or(Item::is_folder) {
             self.follower.ensure_wanted()?;
             self.ensure_is_unchanged(step)?;
             let (folder, name) = self.place_of(step.path)?;
@@ -352,21 +315,22 @@ impl Undo<'_> {
                 None => displace::remove(folder.as_fd(), name, &|now| step.is_later_work(now)),
             };
             ensure!(is_gone.context(|| "not removed")?, Io, "{CHANGED}");
-            self.follower.progress.lock().deleted += u64::from(is_deleted);
+            let mut progress = self.follower.progress.lock();
+            progress.deleted += 1;
+            progress.needs_restart |= found.file_type().is_file() && !displace::knows_writers(folder.as_fd());
         }
         Ok(())
     }
 
     fn make(&mut self, step: &Step) -> Result<()> {
+        if step.is_joined {
+            return self.make_database(step);
+        }
         let Some(before) = step.before.filter(|_| step.action == Action::PutBack) else { return Ok(()) };
         self.follower.ensure_wanted()?;
         let (folder, name) = self.place_of(step.path).context(|| "its folder has been replaced")?;
         let draft = &draft_name(0)[..];
-        let made = self.draft(folder.as_fd(), draft, before).map_err(Into::into).and_then(|adorned| {
-            // Under its real name, a later undo would take it for finished, or for the customer's work.
-            if adorned.as_ref().is_err_and(|error| error.is(ErrorKind::Full)) {
-                adorned.clone()?;
-            }
+        let made = self.draft(folder.as_fd(), draft, before).and_then(|adorned| {
             self.ensure_is_unchanged(step)?;
             let is_back = match displace::take_free_name(folder.as_fd(), draft, name) {
                 Err(Errno::EXIST) if !before.is_folder() => {
@@ -387,14 +351,16 @@ impl Undo<'_> {
             Result::<_>::Ok(adorned)
         });
         let _ = remove_draft(folder.as_fd(), draft);
-        let adorned = made?;
+        self.note_back(step.path, before, made?)
+    }
+
+    /// `adorned` is the result of giving it its attributes.
+    fn note_back(&mut self, path: &SnapshotPath, before: &Item, adorned: Result<()>) -> Result<()> {
         if before.is_folder() {
             return adorned;
         }
         if before.has_other_names {
-            self.names.extend(
-                Item::find(self.home, step.path)?.map(|it| (before.identity, (step.path.clone(), it))),
-            );
+            self.names.extend(Item::find(self.home, path)?.map(|it| (before.identity, (path.clone(), it))));
         }
         let mut progress = self.follower.progress.lock();
         (progress.files, progress.bytes) = (progress.files + 1, progress.bytes + before.likeness.size);
@@ -402,7 +368,15 @@ impl Undo<'_> {
     }
 
     /// The inner result is that of giving it its attributes.
-    fn draft(&mut self, folder: BorrowedFd, name: &[u8], item: &Item) -> io::Result<Result<()>> {
+    fn draft(&mut self, folder: BorrowedFd, name: &[u8], item: &Item) -> Result<Result<()>> {
+        match self.write_draft(folder, name, item)? {
+            // Under its real name, a later undo would take it for finished, or for the customer's work.
+            Err(error) if error.is(ErrorKind::Full) => Err(error),
+            adorned => Ok(adorned),
+        }
+    }
+
+    fn write_draft(&mut self, folder: BorrowedFd, name: &[u8], item: &Item) -> io::Result<Result<()>> {
         if let Some((other, known)) = self.names.get(&item.identity).filter(|_| item.has_other_names)
             && let Ok((its_folder, its_name)) = self.home.place_of(other)
             && Item::at(its_folder.as_fd(), its_name).is_ok_and(|found| found.version() == known.version())
