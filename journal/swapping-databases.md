@@ -34,5 +34,6 @@ These were judged from SQLite's documented behaviour, and only the chosen one wa
 
 ## Who may destroy
 
-All that replaces or deletes in a folder of the target takes a `Clearance`. Only the checks of keys, leftovers, links, flaws and damage make one. Patterns are applied before, as
+The functions that replace or delete a name of the target take a `Clearance`. Only the checks of keys, leftovers, links, flaws and damage make one. A database passes the same checks
+as a whole, before its swap. Patterns are applied before, as
 an excluded name never reaches a writer or the pruner's removal. Writers are checked in the step itself, since a value that was made earlier would be stale.
