@@ -18,4 +18,4 @@ A database is a suspect if one of its files is opened with a ctime from during t
 **What it costs.** A still database costs nothing on a local disk, and a few calls on a share. A busy one costs the look down to its folder, and a second reading of what has changed. It gets 25 attempts within a third of a second, or two if they read over 64 MiB.
 A large database with frequent checkpoints is flagged, as it was, and needs a snapshot of its volume.
 
-**What is left.** A log that is excluded, or isn't named beside a database that is, isn't saved.
+**What is left.** A database that is named by itself is a suspect whenever it has a log, which the last look then adds. That doesn't work through a symlink or in a volume's snapshot, where the logs lie in another folder than the one that the walk has open. An excluded log isn't saved either.

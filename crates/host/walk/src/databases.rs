@@ -191,6 +191,17 @@ impl<'a> Worker<'_, 'a> {
         true
     }
 
+    /// Whoever names a database means its logs too, which no listing brings in.
+    pub fn note_named_database(&self, site: &Site, name: &[u8], seen: &Seen) {
+        if !site.standing.is_wanted
+            && seen.standing.is_named()
+            && sqlite::may_be_database(&seen.status)
+            && (1..SHARED_MEMORY).any(|part| sqlite::holds_data(site.directory, name, part))
+        {
+            self.moves.databases.note(site.folder, name, None);
+        }
+    }
+
     /// `old` is the last look's listing of the folder.
     pub fn settle_databases(&mut self, site: &Site<'_, 'a>, old: Option<ChunkRef>) {
         let (databases, mut listing) = (self.moves.databases.in_folder(site.folder), OldListing::new(old));
@@ -269,7 +280,7 @@ impl<'a> Worker<'_, 'a> {
         let (name, standing) = (&names[part], site.standing);
         let saves_all = standing.is_wanted && self.scope.marker_in(site.directory, standing).is_none();
         let _subject = self.attend(site.folder, name);
-        if !saves_all && !standing.child(name).is_named()
+        if !saves_all && ![name, &names[0]].iter().any(|name| standing.child(name).is_named())
             || part > 0 && sqlite::split_in(site.directory, name).1 == 0
         {
             return Now::Other;

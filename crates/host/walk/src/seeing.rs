@@ -25,7 +25,8 @@ impl<'a> Worker<'_, 'a> {
             {
                 self.moves.note_disturbed(site.folder);
             }
-            if let Sight::Seen(Seen { status, .. }) = &sight {
+            if let Sight::Seen(seen @ Seen { status, .. }) = &sight {
+                self.note_named_database(site, name, seen);
                 // It may be a mount that came after the table was read, and whose going changes no inode.
                 let is_other = status.device != site.folder.status.device
                     || ![0, status.stamp.inode].contains(&hint.inode);

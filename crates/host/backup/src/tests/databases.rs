@@ -91,16 +91,16 @@ fn that_holds_where_only_changed_files_are_visited() {
     host.write("other/file", "text");
     next_tick();
     (0..2).for_each(|_| drop(host.back_up()));
-    for (version, changed) in [(1, "app/shop.db-wal"), (2, "app/shop.db")] {
-        overwrite(host.path(changed), &fs::read(host.path(changed)).unwrap());
-        host.write("app/shop.db-notes", noise(version.into(), 300_001));
-        host.write("app/a", noise(version.into(), 300_001));
-        let before = if version == 1 { "shop.db-notes" } else { "a" };
-        host.on_opening(before, move |folder, _| checkpoint(folder, version));
-        let outcome = host.back_up();
-        assert_ne!(outcome.sources, ["walk"]);
-        host.assert_saved_with_totals(&outcome);
-    }
+    host.write("app/shop.db-wal", log(7));
+    // The second checkpoint comes in the recheck, if there is one.
+    host.on_opening("shop.db-wal", |folder, count| {
+        if count <= 2 {
+            checkpoint(folder, count)
+        }
+    });
+    let outcome = host.back_up();
+    assert_eq!(outcome.sources, ["scan"]);
+    host.assert_saved_with_totals(&outcome);
 }
 
 #[test]
@@ -167,4 +167,17 @@ fn a_still_database_is_read_once_and_a_file_that_is_only_named_like_a_log_is_fla
     let outcome = host.back_up();
     assert_eq!(outcome.read, ["shop.db", "shop.db-wal", "work", "work-journal"]);
     assert_eq!(outcome.flaws, ["work-journal: changed while it was read"]);
+}
+
+#[test]
+fn a_database_that_is_named_by_itself_is_saved_with_its_log() {
+    let mut host = shop();
+    host.write("app/other", "text");
+    for version in 1..3 {
+        overwrite(host.path("app/shop.db-wal"), &log(version));
+        let outcome = host.back_up_only(&["app/shop.db"], Filter::default());
+        assert_eq!((outcome.flaws.len(), outcome.totals.0), (0, 2));
+        assert_eq!(host.saved_names(), ["app", "app/shop.db", "app/shop.db-wal"]);
+        assert!(host.content(&host.entry(&host.path("app/shop.db-wal"))) == log(version));
+    }
 }
