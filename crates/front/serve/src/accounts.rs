@@ -12,8 +12,7 @@ use std::{
 use cairn_core::{Context, Result, ensure, error, escape_path};
 use cairn_credentials::credential::random_secret;
 use cairn_snapshot::read::SnapshotPath;
-use cairn_source::{inspect::magic_number, trust::FileSystem};
-use cairn_sys::fanotify::{Handle, VolumeId};
+use cairn_source::trust::FileSystem;
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
@@ -24,14 +23,14 @@ use tokio::{
 use utoipa::ToSchema;
 
 use crate::{
-    records::Records,
+    birth::lasting_handle,
+    records::{Found, Records},
     text::{FilePath, Time, digest, local},
 };
 
 const MAX_GROUPS: usize = 256;
 /// For a look at a home, which may lie on a share that hangs.
 const PATIENCE: Duration = Duration::from_secs(10);
-const FUSE_MAGIC: u32 = 0x6573_5546;
 
 /// What the panel or the admin says of an account.
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -61,6 +60,9 @@ pub struct Account {
     /// Random, and new whenever the account changes hands. Tokens and tasks belong to this, and not to the name.
     pub tenure: String,
     seen: Seen,
+    /// Its file was restored, so it may have been removed or have changed hands since.
+    #[serde(skip)]
+    is_copy: bool,
 }
 
 /// What the machine had when the account was registered. A panel may fail to say that an account has gone.
@@ -89,9 +91,7 @@ impl Seen {
                 Some(opened) => (opened, &b""[..]),
                 None => (fs::File::open(path.parent()?).ok()?, folder.components().last()?),
             };
-            // Its handles don't last.
-            let opened = Some(opened.as_fd()).filter(|&it| magic_number(it) != Some(FUSE_MAGIC))?;
-            Some(hex::encode(Handle::at(VolumeId::of(opened).ok()?, opened, name).ok()?.bytes))
+            lasting_handle(opened.as_fd(), name)
         };
         let created = found.created().ok();
         let pinned = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
@@ -107,8 +107,18 @@ impl Seen {
 }
 
 impl Account {
-    /// Refuses an account whose home or user is no longer the one that was registered. It may block for good.
+    fn of(Found { record, is_copy }: Found<Self>) -> Self {
+        Self { is_copy, ..record }
+    }
+
+    /// Refuses an account whose file, home or user is no longer the one that was registered. It may block for good.
     pub fn check_is_current(&self) -> Result<()> {
+        ensure!(
+            !self.is_copy,
+            Denied,
+            "the registration of account {} was restored or copied, and may be out of date; the panel or the admin must register it again",
+            self.name
+        );
         let Seen { user_name, inode, created, handle } = &self.seen;
         let is_same = |now: Seen| {
             (&now.user_name, &now.inode, &now.created) == (user_name, inode, created)
@@ -185,11 +195,11 @@ impl Accounts {
     }
 
     pub fn all(&self) -> Result<Vec<Account>> {
-        self.records.all()
+        Ok(self.records.find_all()?.into_iter().map(Account::of).collect())
     }
 
     pub fn find(&self, name: &str) -> Result<Option<Account>> {
-        self.records.get(name)
+        Ok(self.records.find(name)?.map(Account::of))
     }
 
     pub fn get(&self, name: &str) -> Result<Account> {
@@ -232,7 +242,7 @@ impl Accounts {
         let identity = |owner: &Owner| (owner.uid, owner.folder.clone(), owner.since);
         let same = self.find(&name)?.filter(|known| identity(&known.owner) == identity(&owner));
         let tenure = same.map_or_else(|| digest(&random_secret()), |known| known.tenure);
-        let account = Account { seen: seen?, name, owner, tenure };
+        let account = Account { seen: seen?, name, owner, tenure, is_copy: false };
         self.records.put(&account.name, &account)?;
         Ok(account)
     }

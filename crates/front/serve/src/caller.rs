@@ -164,7 +164,12 @@ impl Caller {
 
     pub fn check_may_change(&self) -> Result<()> {
         ensure!(!self.grant.read_only, Denied, "this token may only browse and download");
-        Ok(())
+        self.check_token_holds()
+    }
+
+    /// The token was checked when the request's head arrived, which may be a minute ago.
+    pub fn check_token_holds(&self) -> Result<()> {
+        self.token_id.as_ref().map_or(Ok(()), |id| self.server.tokens.valid(id).map(drop))
     }
 
     /// A customer gets their own folder. Staff get that of the account that they name, or else everything.

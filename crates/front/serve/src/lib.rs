@@ -5,6 +5,7 @@
 //! restore is one of the [`tasks`], and runs in a [`worker`] process that has the customer's ids.
 
 mod accounts;
+mod birth;
 mod caller;
 mod failure;
 mod listening;

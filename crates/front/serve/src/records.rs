@@ -1,16 +1,19 @@
-//! A folder of small JSON files, each of which is replaced whole and synced.
+//! A folder of small JSON files, each of which is replaced whole and synced. Each names its own [`Birth`], so one that a
+//! restore has put back is known as a copy.
 
 use std::{
     fs::{self, DirBuilder, File},
-    io::ErrorKind::NotFound,
+    io::{ErrorKind::NotFound, Read},
     marker::PhantomData,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
 use cairn_core::{Context, Result, ensure, error, escape_path};
-use cairn_credentials::settings_file::write_private;
+use cairn_credentials::settings_file::write_private_with;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::birth::{Birth, is_younger_than_its_bytes};
 
 const VERSION: u32 = 1;
 
@@ -22,7 +25,15 @@ pub struct Records<T> {
 #[derive(Serialize, Deserialize)]
 struct Versioned<T> {
     version: u32,
+    /// 0.7.0 and earlier wrote none.
+    birth: Option<Birth>,
     record: T,
+}
+
+pub struct Found<T> {
+    pub record: T,
+    /// The server didn't write this file, so it may say what has since been withdrawn.
+    pub is_copy: bool,
 }
 
 /// Whether it can name a record, and so is safe as a file's name.
@@ -55,21 +66,33 @@ impl<T: Serialize + DeserializeOwned> Records<T> {
         Ok(self.folder.join(format!("{key}.json")))
     }
 
+    /// Also from a copy.
     pub fn get(&self, key: &str) -> Result<Option<T>> {
-        let file = self.file(key)?;
-        let bytes = match fs::read(&file) {
+        Ok(self.find(key)?.map(|found| found.record))
+    }
+
+    pub fn find(&self, key: &str) -> Result<Option<Found<T>>> {
+        let (file, mut bytes) = (self.file(key)?, Vec::new());
+        let opened = match File::open(&file).and_then(|mut it| it.read_to_end(&mut bytes).map(|_| it)) {
             Err(error) if error.kind() == NotFound => return Ok(None),
             read => read.context(|| escape_path(&file))?,
         };
         let damaged = |cause| error!(Corrupt, "{} is damaged ({cause}); move it away", escape_path(&file));
-        let Versioned { version, record } = serde_json::from_slice(&bytes).map_err(damaged)?;
+        let Versioned { version, birth, record } = serde_json::from_slice(&bytes).map_err(damaged)?;
         ensure!(version <= VERSION, Newer, "a later release wrote {}; upgrade Cairn", escape_path(&file));
-        serde_json::from_value(record).map(Some).map_err(damaged)
+        let is_copy = match birth {
+            Some(noted) => Birth::of(&opened).map(|birth| birth != noted),
+            None => is_younger_than_its_bytes(&opened),
+        };
+        let is_copy = is_copy.context(|| escape_path(&file))?;
+        Ok(Some(Found { record: serde_json::from_value(record).map_err(damaged)?, is_copy }))
     }
 
     pub fn put(&self, key: &str, record: &T) -> Result<()> {
-        let text = serde_json::to_string(&Versioned { version: VERSION, record });
-        write_private(&self.file(key)?, &text.expect("our types always serialise"))
+        write_private_with(&self.file(key)?, |draft| {
+            let versioned = Versioned { version: VERSION, birth: Some(Birth::of(draft)?), record };
+            Ok(serde_json::to_string(&versioned).expect("our types always serialise"))
+        })
     }
 
     /// It succeeds also if there is no such record.
@@ -82,7 +105,12 @@ impl<T: Serialize + DeserializeOwned> Records<T> {
 
     /// By key. One that can't be read is logged and left out, so that it shuts out nobody else.
     pub fn all(&self) -> Result<Vec<T>> {
-        let read = |key: &String| self.get(key).inspect_err(|error| tracing::warn!("{error}")).ok()?;
+        Ok(self.find_all()?.into_iter().map(|found| found.record).collect())
+    }
+
+    /// As [`Self::all`].
+    pub fn find_all(&self) -> Result<Vec<Found<T>>> {
+        let read = |key: &String| self.find(key).inspect_err(|error| tracing::warn!("{error}")).ok()?;
         Ok(self.keys()?.iter().filter_map(read).collect())
     }
 

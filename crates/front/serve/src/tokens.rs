@@ -1,5 +1,6 @@
 //! Bearer tokens. Only their hashes are stored, and each is read from the disk when it is used, so that
-//! `cairn serve token` can make one beside a running server.
+//! `cairn serve token` can make one beside a running server. A token counts only in the file that was written for it, so no
+//! restore brings one back.
 
 use std::{path::Path, time::Duration};
 
@@ -202,18 +203,23 @@ impl Tokens {
 
     pub(crate) fn end_sessions(&self, id: &str) -> Result<()> {
         let _turn = self.changing.lock();
-        let Some(stored) = self.tokens.get(id)? else { return Ok(()) };
+        let Some(stored) = self.original(id)? else { return Ok(()) };
         self.tokens.put(id, &Stored { sign_outs: stored.sign_outs + 1, ..stored })
     }
 
-    fn valid(&self, id: &str) -> Result<Stored> {
-        let found = self.tokens.get(id)?.filter(|stored| Time::now() < stored.token.expires);
+    fn original(&self, id: &str) -> Result<Option<Stored>> {
+        Ok(self.tokens.find(id)?.filter(|found| !found.is_copy).map(|found| found.record))
+    }
+
+    pub(crate) fn valid(&self, id: &str) -> Result<Stored> {
+        let found = self.original(id)?.filter(|stored| Time::now() < stored.token.expires);
         found
             .ok_or_else(|| error!(BadToken, "this token is wrong, has expired or was revoked; get a new one"))
     }
 
     pub(crate) fn list(&self) -> Result<Vec<Token>> {
-        Ok(self.tokens.all()?.into_iter().map(|stored| stored.token).collect())
+        let originals = self.tokens.find_all()?.into_iter().filter(|found| !found.is_copy);
+        Ok(originals.map(|found| found.record.token).collect())
     }
 
     pub(crate) fn revoke(&self, id: &str) -> Result<()> {
@@ -226,9 +232,8 @@ impl Tokens {
         for receipt in receipts.all()?.iter().filter(|receipt| receipt.expires <= Time::now()) {
             receipts.remove(&receipt.id)?;
         }
-        self.list()?
-            .iter()
-            .filter(|token| token.expires <= Time::now())
-            .try_for_each(|token| self.revoke(&token.id))
+        (self.tokens.find_all()?.iter())
+            .filter(|found| found.is_copy || found.record.token.expires <= Time::now())
+            .try_for_each(|found| self.revoke(&found.record.token.id))
     }
 }

@@ -80,12 +80,21 @@ pub fn render(notice: &str, settings: &impl Serialize) -> String {
 
 /// Writes a file that only its owner can read, whole or not at all, and durably.
 pub fn write_private(path: &Path, text: &str) -> Result<()> {
+    write_private_with(path, |_| Ok(text))
+}
+
+/// The same, for a text that depends on the new file.
+pub fn write_private_with<T: AsRef<str>>(
+    path: &Path,
+    text_for: impl FnOnce(&fs::File) -> io::Result<T>,
+) -> Result<()> {
     let write = || -> io::Result<()> {
-        if text.len() as u64 > MAX_FILE_BYTES {
+        let (mut draft, folder) = draft_for(path)?;
+        let text = text_for(draft.as_file())?;
+        if text.as_ref().len() as u64 > MAX_FILE_BYTES {
             return Err(io::Error::other("it would be too large to read"));
         }
-        let (mut draft, folder) = draft_for(path)?;
-        draft.write_all(text.as_bytes())?;
+        draft.write_all(text.as_ref().as_bytes())?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         fs::File::open(folder)?.sync_all()

@@ -12,6 +12,7 @@ mod protocol;
 mod restoring;
 mod truth;
 mod undoing;
+mod withdrawn;
 
 use std::{
     fs::{self, Permissions},

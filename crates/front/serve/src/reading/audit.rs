@@ -13,8 +13,13 @@ pub fn is_refusal<T>(outcome: &Result<T>) -> bool {
 }
 
 impl Scope {
-    /// Names the person and the path. What can't be recorded isn't done.
+    /// Names the person and the path. What can't be recorded isn't done, and nor is what the caller may no longer do.
     pub async fn record(&self, action: &str, snapshot: Option<&Snapshot>, path: &str) -> Result<()> {
+        self.check_still_holds()?;
+        self.note(action, snapshot, path).await
+    }
+
+    async fn note(&self, action: &str, snapshot: Option<&Snapshot>, path: &str) -> Result<()> {
         let (credential, ledger, person) =
             (self.call.credential()?, self.call.ledger()?, &self.caller.grant.person);
         let id = snapshot.map(|snapshot| snapshot.id);
@@ -36,7 +41,7 @@ impl Scope {
 
     pub(super) async fn record_refusal(&self, action: &str, snapshot: Option<&Snapshot>, what: &str) {
         // The log has it even if the cluster refuses this too.
-        let _ = self.record(&format!("refused {action}"), snapshot, what).await;
+        let _ = self.note(&format!("refused {action}"), snapshot, what).await;
     }
 
     /// The snapshot that a refused request named, or for `latest` any of its host's.

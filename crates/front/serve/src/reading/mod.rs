@@ -75,6 +75,19 @@ impl Drop for Opened {
 }
 
 impl Scope {
+    /// Refuses a request whose token has ended, or whose account has changed hands, while it waited.
+    pub fn check_still_holds(&self) -> Result<()> {
+        self.caller.check_token_holds()?;
+        let Some(Customer { account, .. }) = &self.customer else { return Ok(()) };
+        ensure!(
+            self.caller.server.accounts.find(&account.name)?.is_some_and(|now| now.tenure == account.tenure),
+            Denied,
+            "account {} was removed or has changed hands during this request, so nothing was done",
+            account.name
+        );
+        Ok(())
+    }
+
     pub fn new(caller: Caller, customer: Option<Customer>) -> Self {
         let warnings = Arc::new(Mutex::new(Vec::new()));
         let heard = warnings.clone();

@@ -81,24 +81,31 @@ impl Scope {
         Ok(Matches { found, truncated, incomplete, problems })
     }
 
-    /// The first matches whose folders the owner could list.
+    /// The first matches that the owner could have found by listing folders.
     async fn in_open_folders(&self, owner: &Owner, found: Vec<Found>) -> Result<Vec<Found>> {
         let (listed, reader) = (self.snapshots_of(owner, Choice::Latest).await?, self.reader().await?);
         let (mut verdicts, mut kept) = (HashMap::new(), Vec::new());
-        for found in found {
+        'matches: for found in found {
             let Some((snapshot, _)) = listed.iter().find(|(snapshot, _)| snapshot.id == found.snapshot)
             else {
                 continue;
             };
-            let place = (found.snapshot, found.path.parent());
-            if !verdicts.contains_key(&place) {
-                let is_open = match rights::reach(owner, &self.tree_of(snapshot, &reader)?, &place.1).await {
-                    Err(error) if error.is(ErrorKind::Denied) => false,
-                    reached => reached.map(|_| true)?,
-                };
-                verdicts.insert(place.clone(), is_open);
+            let mut place = (found.snapshot, self.top());
+            for name in found.path.components().skip(self.top().components().count()) {
+                if !verdicts.contains_key(&place) {
+                    let is_open =
+                        match rights::reach(owner, &self.tree_of(snapshot, &reader)?, &place.1).await {
+                            Err(error) if error.is(ErrorKind::Denied) => false,
+                            reached => reached.map(|_| true)?,
+                        };
+                    verdicts.insert(place.clone(), is_open);
+                }
+                if !verdicts[&place] {
+                    continue 'matches;
+                }
+                place.1.push(name);
             }
-            kept.extend(verdicts[&place].then_some(found));
+            kept.push(found);
             if kept.len() > MAX_MATCHES {
                 break;
             }

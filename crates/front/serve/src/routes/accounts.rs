@@ -17,7 +17,7 @@ use crate::{
 pub struct Account {
     name: String,
     owner: Owner,
-    /// Its home or its user has been replaced since, so nothing opens until it is registered again.
+    /// Its home or its user has been replaced since, or its registration was restored from a backup, so nothing opens until it is registered again.
     closed: bool,
 }
 

@@ -125,8 +125,11 @@ impl Scope {
         self.record(if task.undoes.is_some() { "undo" } else { "restore" }, snapshot, &summary(&task.paths))
             .await?;
         let (server, customer) = (&self.caller.server, self.customer()?);
+        server.call.ledger()?.env().step("serve.recorded").await;
         let (tasks, tenure) = (&server.tasks, customer.account.tenure.clone());
         let mut all = tasks.all.lock();
+        // A handover changes the account and then sweeps under this lock, so either it is seen here, or it finds this task.
+        self.check_still_holds()?;
         if let Some(task) = Tasks::repeat_among(&all, customer, &ticket.id, &ticket.request)? {
             return Ok(task);
         }

@@ -1,0 +1,153 @@
+//! What has been revoked or handed over stays so, and what is hidden stays hidden.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use super::*;
+
+fn revoke(server: &Server, person: &str) -> Result<()> {
+    let listed = server.get(ROOT, "/v1/tokens")?.json()?;
+    let token = listed.as_array().into_iter().flatten().find(|token| token["person"] == person);
+    let route = format!("/v1/tokens/{}", word(&token.context("it isn't listed")?["id"]));
+    assert_eq!(server.send(ROOT, "DELETE", &route, Value::Null)?.status, 204);
+    Ok(())
+}
+
+fn status_for(server: &Server, token: &str) -> Result<u16> {
+    Ok(server.get(As::Token(token), "/v1/whoami")?.status)
+}
+
+#[test]
+fn a_restore_brings_no_token_back() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (server, state) = (&site.server, site.folder.path().join("state"));
+    // This is how 0.7.0 wrote them.
+    let [old_kept, old_leaked] = ["old-kept", "old-leaked"].map(|name| server.staff_token(&[name]).unwrap());
+    for file in fs::read_dir(state.join("tokens"))? {
+        let path = file?.path();
+        let mut record: Value = serde_json::from_slice(&fs::read(&path)?)?;
+        record.as_object_mut().context("no object")?.remove("birth");
+        fs::write(path, record.to_string())?;
+    }
+    let [kept, leaked] = ["kept", "leaked"].map(|name| server.staff_token(&[name]).unwrap());
+    let tokens = [&old_kept, &old_leaked, &kept, &leaked];
+    let statuses = |server| tokens.map(|token| status_for(server, token).unwrap());
+    assert_eq!(statuses(server), [200; 4]);
+    let snapshot = site.web.snapshot(&state)?;
+    ["old-leaked", "leaked"].into_iter().try_for_each(|person| revoke(server, person))?;
+
+    let restore = |to: &std::path::Path| {
+        site.web.run(&["restore", &snapshot, text(to), "--strip-prefix", text(&state)])?.ok()
+    };
+    restore(&state)?;
+    assert_eq!(fs::read_dir(state.join("tokens"))?.count(), 4);
+    assert_eq!(statuses(server), [200, 401, 200, 401]);
+    assert_eq!(each(&server.get(ROOT, "/v1/tokens")?.json()?, "person").len(), 2);
+    assert_eq!(server.get(As::User(ANN), "/v1/tasks")?.status, 200, "a file that is left alone still counts");
+
+    let rebuilt = site.folder.path().join("rebuilt");
+    restore(&rebuilt.join("state"))?;
+    assert_eq!(statuses(&Server::start(&site.web, rebuilt, &[])?), [401; 4]);
+    Ok(())
+}
+
+#[test]
+fn a_restore_gives_no_account_back_to_its_former_owner() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (server, state) = (&site.server, site.folder.path().join("state"));
+    let former = server.token(json!({ "person": "former", "account": "ann" }))?;
+    let (home, snapshot) = (site.back_up()?, site.web.snapshot(&state)?);
+    let since = jiff::Timestamp::now().to_string();
+    site.register("ann", ANN, &since)?.json()?;
+    site.web.run(&["restore", &snapshot, text(&state), "--strip-prefix", text(&state)])?.ok()?;
+    for who in [As::Token(&former), As::User(ANN)] {
+        assert_eq!(site.read(who, &home, "download", "ann/mail/1")?.refusal(), "403 denied");
+    }
+    assert_eq!(server.get(ROOT, "/v1/accounts")?.json()?[0]["closed"], true);
+    site.register("ann", ANN, &since)?.json()?;
+    assert_eq!((server.get(As::User(ANN), "/v1/tasks")?.status, status_for(server, &former)?), (200, 401));
+    Ok(())
+}
+
+/// Does `meanwhile` after the server has accepted the request's head, and returns the status.
+fn post_late(
+    server: &Server,
+    token: &str,
+    route: &str,
+    body: Value,
+    meanwhile: impl Fn() -> Result<()>,
+) -> Result<String> {
+    let (mut link, body) = (
+        TcpStream::connect(server.url.trim_start_matches("http://").trim_end_matches('/'))?,
+        body.to_string(),
+    );
+    write!(
+        link,
+        "POST {route} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json\r\n\
+         Content-Length: {}\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n",
+        body.len()
+    )?;
+    let (mut go_on, mut answer) = ([0; 25], String::new());
+    link.read_exact(&mut go_on)?;
+    assert_eq!(&go_on, b"HTTP/1.1 100 Continue\r\n\r\n");
+    meanwhile()?;
+    link.write_all(body.as_bytes())?;
+    link.read_to_string(&mut answer)?;
+    Ok(answer[9..12].into())
+}
+
+#[test]
+fn a_request_that_is_overtaken_by_a_revocation_or_a_handover_does_nothing() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (server, snapshot) = (&site.server, site.back_up()?);
+    site.shell(ANN, "echo only copy >home/ann/new")?;
+    let before = site.state_of("ann")?;
+    let restore =
+        json!({ "request_id": "1", "snapshot": snapshot, "paths": [site.home("ann")], "mode": "replace" });
+    let token = || server.token(json!({ "person": "former", "account": "ann" }));
+    let hand_over = |since| site.register("ann", ANN, since)?.json().map(drop);
+
+    assert_eq!(
+        post_late(server, &token()?, "/v1/restores", restore.clone(), || revoke(server, "former"))?,
+        "401"
+    );
+    assert_eq!(
+        post_late(server, &token()?, "/v1/restores", restore.clone(), || hand_over("2021-01-01T00:00:00Z"))?,
+        "403"
+    );
+    let (panel, visit) = (
+        server.staff_token(&["panel", "--panel"])?,
+        json!({ "request_id": "2", "person": "x", "account": "ann" }),
+    );
+    assert_eq!(post_late(server, &panel, "/v1/tokens", visit, || revoke(server, "panel"))?, "401");
+
+    // Now the request has passed every earlier check.
+    let hooks = site.cluster.hooks();
+    hooks.arm("serve.recorded")?;
+    let answer = std::thread::scope(|threads| {
+        let waiting = threads.spawn(|| server.send(As::User(ANN), "POST", "/v1/restores", restore));
+        hooks.reached("serve.recorded")?;
+        hand_over("2022-01-01T00:00:00Z")?;
+        hooks.release("serve.recorded")?;
+        waiting.join().expect("it doesn't panic")
+    })?;
+    assert_eq!(answer.refusal(), "403 denied");
+    assert_eq!(fs::read_dir(site.folder.path().join("state/tasks"))?.count(), 0);
+    assert_eq!(site.state_of("ann")?, before);
+    Ok(())
+}
+
+#[test]
+fn a_search_shows_no_name_below_a_folder_that_cannot_be_listed() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(
+        0,
+        "cd home/ann; mkdir -p {open,shut}/secret; touch {open,shut}/secret/notes.txt; chmod 711 shut",
+    )?;
+    site.back_up()?;
+    let matches = site.server.get(As::User(ANN), "/v1/search?name=notes")?.json()?;
+    assert_eq!(each(&matches["found"], "path"), [site.home("ann/open/secret/notes.txt")]);
+    Ok(())
+}
