@@ -29,6 +29,7 @@ const DATES: [&str; 5] = [
     "2024-03-31T02:00:00Z",
 ];
 const RESTIC_SAVE: &str = "TZ=UTC restic backup /home --time \"$(echo DATE | tr T ' ')\"";
+const BORG_SAVE: &str = "borg create --timestamp DATE '::night DATE' /home";
 const LARGE_BYTES: usize = 2 << 20;
 
 fn field(list: &Value, name: &str) -> Vec<Value> {
@@ -76,7 +77,7 @@ impl Scene {
 
 fn block_with(words: &str) -> String {
     let page = match words {
-        "restic mount" => "docs/reference/imports.md",
+        "restic mount" | "borg mount" => "docs/reference/imports.md",
         "--collect-at" => "docs/seeding.md",
         _ => "docs/migrating.md",
     };
@@ -107,7 +108,7 @@ fn move_in(reading: &str, init: &str, save: &str) -> Result<()> {
     write(&home.join("large"), &noise(1000, LARGE_BYTES))?;
     fs::set_permissions(home.join("large"), fs::Permissions::from_mode(0o640))?;
     symlink("ann", home.join("link"))?;
-    if how == "restore" {
+    if how != "mount" {
         fs::set_permissions(home.join("ann/0"), fs::Permissions::from_mode(0o1777))?;
         fs::hard_link(home.join("ann/0/0"), home.join("second name"))?;
     }
@@ -147,7 +148,7 @@ fn move_in(reading: &str, init: &str, save: &str) -> Result<()> {
         .try_for_each(|other| admin.json(&["forget", other["snapshot"].as_str().unwrap()]).map(drop))?;
     scene.follow(admin, "--imports deny")?;
     // Unpacked files have new stamps each time, and so new listings.
-    let most_new_bytes = if how == "restore" { 60_000 } else { 5000 };
+    let most_new_bytes = if how == "mount" { 5000 } else { 60_000 };
     for (night, import) in imports.iter().enumerate().skip(1) {
         eprintln!("{program}: read {}, uploaded {}", import["bytes_read"], import["uploaded"]);
         assert!(
@@ -205,7 +206,127 @@ fn an_import_from_restics_mount_stops_at_what_that_hides() -> Result<()> {
 
 #[test]
 fn a_borg_repository_moves_in() -> Result<()> {
-    move_in("borg mount", "borg init -e none", "borg create --timestamp DATE '::night DATE' /home")
+    move_in("borg extract", "borg init -e none", BORG_SAVE)
+}
+
+#[test]
+fn a_borg_repository_moves_in_without_room_for_an_archive() -> Result<()> {
+    move_in("borg mount", "borg init -e none", BORG_SAVE)
+}
+
+const WAYS: [(&str, &str); 4] = [
+    ("restic restore", "restic init; restic backup /home"),
+    ("restic mount", "restic init; restic backup /home"),
+    ("borg extract", "borg init -e none; borg create ::night /home"),
+    ("borg mount", "borg init -e none; borg create ::night /home"),
+];
+
+#[test]
+fn an_import_keeps_acls_or_stops() -> Result<()> {
+    if !can_mount_with("restic") || !can_mount_with("borg") {
+        return Ok(());
+    }
+    for (reading, save) in WAYS {
+        let scene @ Scene { cluster, host, home } = &Scene::new()?;
+        scene.follow(cluster.admin(), "--imports allow")?;
+        write(&home.join("config"), b"password")?;
+        write(&home.join("plain"), b"text")?;
+        scene
+            .shell(host, &format!("chmod 600 /home/config; setfacl -m u:33:r /home/config; ({save}) >&2"))?;
+        scene.shell(host, "mkdir /var/lib/cairn-import; setfacl -dm u:34:r /var/lib/cairn-import")?;
+        let imported = host_script(scene, &block_with(reading));
+        if reading == "borg mount" {
+            assert!(format!("{:#}", imported.unwrap_err()).contains("night has ACLs"));
+            assert_eq!(host.json(&["snapshots"])?, json!([]));
+            continue;
+        }
+        imported?;
+        let (restored, _) = host.restore("latest", home, &cluster.path("out"))?;
+        let acls = |folder| {
+            anyhow::Ok(
+                Process::run(Command::new("getfacl").args(["-n", "config", "plain"]).current_dir(folder))?
+                    .ok()?
+                    .stdout,
+            )
+        };
+        assert_eq!(acls(&restored)?, acls(home)?, "{reading}");
+    }
+    Ok(())
+}
+
+/// The temporary folder above the files has a sticky bit.
+fn host_script(scene: &Scene, script: &str) -> Result<Vec<Value>> {
+    scene.shell(&scene.host, &script.replace("accept_loss=no", "accept_loss=yes"))
+}
+
+#[test]
+fn an_import_takes_no_other_machines_snapshots() -> Result<()> {
+    if !can_mount_with("restic") || !can_mount_with("borg") || !rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    for (reading, save) in WAYS {
+        let scene @ Scene { cluster, host, home } = &Scene::new()?;
+        scene.follow(cluster.admin(), "--imports allow")?;
+        let (init, save) = save.split_once(';').expect("it has two commands");
+        write(&home.join("orders"), b"of this machine")?;
+        scene.shell(host, &format!("({init}; {save}) >&2"))?;
+        write(&home.join("orders"), b"of the sibling")?;
+        let save = save.replace("::night", "::siblings");
+        scene.shell(host, &format!("unshare --uts sh -c 'hostname the-sibling; {save}' >&2"))?;
+        let orders = |script: &str| {
+            let dump = |import: Value| {
+                let (id, file) = (import["snapshot"].as_str().expect("it is an id"), home.join("orders"));
+                Ok(host.run(&["dump", id, text(&file)])?.ok()?.stdout)
+            };
+            host_script(scene, script)?.into_iter().map(dump).collect::<Result<Vec<_>>>()
+        };
+        let script = block_with(reading);
+        assert_eq!(orders(&script)?, ["of this machine"], "{reading}");
+        let elsewhere = script.replace("--job home", "--job home --machine sibling");
+        for unnamed in [elsewhere.clone(), format!("export CAIRN_MACHINE=sibling\n{script}")] {
+            assert!(format!("{:#}", orders(&unnamed).unwrap_err()).contains("old_host: set it"), "{reading}");
+        }
+        assert!(orders(&elsewhere.replace("old_host=\n", "old_host=the\n")).is_err(), "{reading}");
+        assert_eq!(orders(&elsewhere.replace("old_host=\n", "old_host=the-sibling\n"))?, ["of the sibling"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rotten_borg_archive_is_imported_as_the_reference_says() -> Result<()> {
+    if !can_mount_with("borg") {
+        return Ok(());
+    }
+    let scene @ Scene { cluster, host, home } = &Scene::new()?;
+    scene.follow(cluster.admin(), "--imports allow")?;
+    write(&home.join("large"), &noise(1, LARGE_BYTES))?;
+    write(&home.join("sound"), b"sound")?;
+    let rot = "printf rot | dd bs=1 seek=1000000 conv=notrunc of=$(ls -S BORG_REPO/data/*/* | head -1)";
+    scene.shell(host, &format!("borg init -e none >&2; borg create ::night /home; {rot}"))?;
+    let script = block_with("borg extract");
+    assert!(scene.shell(host, &script).is_err());
+    assert_eq!(host.json(&["snapshots"])?, json!([]));
+    let repair = "BORG_CHECK_I_KNOW_WHAT_I_AM_DOING=YES borg check --repair >said 2>&1 || true; grep -q home/large said";
+    scene.shell(host, repair)?;
+    assert!(scene.shell(host, &script).is_err(), "the file now has zeros");
+    scene.shell(host, &script.replace("borg extract", "borg extract --exclude '*/large'"))?;
+    assert_eq!(host.run(&["dump", "latest", text(&home.join("sound"))])?.ok()?.stdout, "sound");
+    Ok(())
+}
+
+#[test]
+fn an_import_does_not_vouch_for_a_link_that_this_machine_has_today() -> Result<()> {
+    let scene @ Scene { cluster, host, home } = &Scene::new()?;
+    scene.follow(cluster.admin(), "--imports allow")?;
+    let (old, top, shared) = (cluster.path("old"), cluster.path(""), cluster.path("shared/orders"));
+    write(&old.join(home.strip_prefix("/")?).join("orders"), b"of 2024")?;
+    write(&shared, b"only copy")?;
+    symlink("shared", home)?;
+    scene.back_up(&["--time", DATES[0], "--read-from", &format!("/={}", text(&old))])?;
+    let restore = host.run(&["restore", "latest", text(&top), "--strip-prefix", text(&top)])?;
+    assert_eq!(fs::read_to_string(shared)?, "only copy");
+    assert_ne!(restore.code, Some(0), "{restore:?}");
+    Ok(())
 }
 
 #[test]
