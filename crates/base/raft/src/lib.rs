@@ -14,5 +14,5 @@ mod voters;
 pub use driver::{Machine, Raft, Settings, Status, StatusBoard};
 pub use log::{EntryId, Index, Term};
 pub use protocol::Start;
-pub use storage::{FILES, Genesis, stored_level};
+pub use storage::{FILES, Genesis, stored_level, stored_state};
 pub use voters::{Members, Voters};

@@ -240,6 +240,12 @@ pub fn stored_level(disk: &dyn Disk) -> Result<Option<Level>> {
     read_identity(disk).map(|(ledger, level)| ledger.map(|_| level))
 }
 
+/// The machine's state as a node last saved it whole, without the log that follows. It changes nothing.
+pub fn stored_state(disk: &dyn Disk) -> Result<Option<Bytes>> {
+    let snapshot = read_intact(disk, SNAPSHOT_FILE, |bytes| SNAPSHOT.decode::<(LedgerId, Snapshot)>(bytes))?;
+    Ok(snapshot.map(|(_, snapshot)| snapshot.state))
+}
+
 fn read_identity(disk: &dyn Disk) -> Result<(Option<LedgerId>, Level)> {
     let identity = read_intact(disk, IDENTITY_FILE, |bytes| {
         let (level, body) = IDENTITY.open_versioned(bytes)?;

@@ -14,7 +14,9 @@ use crate::{
     exit::Exit,
     forecast::{self, Consent},
     node::{placement::Placement, process},
-    output, units,
+    output,
+    settings_file::Address,
+    units,
 };
 
 #[derive(clap::Args)]
@@ -52,6 +54,26 @@ enum Action {
         /// Where to make the node's folder
         #[arg(long)]
         dir: PathBuf,
+    },
+    /// Write a lost node.toml again, from the node's disks (admin only). No other node need be up
+    Reissue {
+        #[arg(value_parser = units::parse_name)]
+        name: String,
+        /// Where hosts and other nodes reach the node
+        #[arg(long, value_name = "HOST:PORT")]
+        address: Address,
+        /// Its failure domain [default: the one that the ledger has, or else the node's name]
+        #[arg(long, value_parser = units::parse_domain)]
+        domain: Option<String>,
+        /// It was a witness. This is needed only if no ledger is left to say so
+        #[arg(long)]
+        witness: bool,
+        /// The node's folder, with what is left of its data/
+        #[arg(long)]
+        dir: PathBuf,
+        /// A folder that `disks` named. Give each one if data/ was lost too
+        #[arg(long, value_name = "DIR")]
+        disk: Vec<PathBuf>,
     },
     /// List the nodes
     List,
@@ -103,6 +125,10 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
                 format!("made node {}; start it with `cairn node --dir {}`", joined.name, output::path(&dir))
             })?
         }
+        Some(Action::Reissue { name, address, domain, witness, dir, disk }) => {
+            reissue(context, nodes::Reissue { name, address, domain, is_witness: witness, dir, disks: disk })
+                .await?
+        }
         Some(Action::List) => {
             let nodes = nodes::list(context).await?;
             context.print(&nodes, || node_table(&nodes))?
@@ -124,6 +150,25 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
         }
     }
     Ok(Exit::Complete)
+}
+
+async fn reissue(context: &Context, request: nodes::Reissue) -> Result<()> {
+    let dir = output::path(&request.dir);
+    let reply = nodes::reissue(context, request).await?;
+    if reply.is_origin_unknown {
+        output::note(
+            "warning: no other node answers. If this cluster was ever filled from a mirror, its other nodes may \
+             refuse this one; then start one of them, remove the new file, and run this again",
+        );
+    }
+    context.print(&reply, || {
+        let disks = if reply.disks.is_empty() { "data/".into() } else { output::escape(reply.disks.join(", ")) };
+        format!(
+            "wrote node.toml for {} in the domain {}, with its shards in {disks}\n\
+             Set any options that it had again, and start it with `cairn node --dir {dir}`. Any other copy of this node must stay off.",
+            reply.name, reply.domain
+        )
+    })
 }
 
 async fn drain(context: &Context, name: &str, consent: &Consent) -> Result<()> {

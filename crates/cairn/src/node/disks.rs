@@ -12,7 +12,7 @@ use cairn_env::{Env, OsDisk, Task};
 use cairn_node::{Config, DiskFolder, STORE_FOLDER};
 use tokio::sync::watch;
 
-use super::settings::{NodeSettings, SETTINGS_FILE, check_disks};
+use super::settings::{NodeSettings, SETTINGS_FILE, check_disks, cluster_mark};
 use crate::{output, settings_file};
 
 const REREAD_EVERY: Duration = Duration::from_millis(500);
@@ -43,10 +43,7 @@ pub fn configure(
     Config { store, .. }: &mut Config,
 ) -> Task<()> {
     let dir = std::path::absolute(dir).unwrap_or_else(|_| dir.to_owned());
-    // Line ends and indentation may differ between copies of the certificate.
-    let authority: String = settings.identity.authority.split_whitespace().collect();
-    let hash = blake3::hash(authority.as_bytes());
-    store.cluster = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+    store.cluster = cluster_mark(&settings.identity);
     store.home_path = dir.join("data").join(STORE_FOLDER).to_string_lossy().into_owned();
     store.site.notes = Some(OsDisk::named(&dir));
     store.site.folder_at = Some(Arc::new(|path| Some(OsDisk::named(path))));

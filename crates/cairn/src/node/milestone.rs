@@ -13,7 +13,7 @@ use cairn_env::Env;
 use cairn_ledger::Milestone;
 use cairn_node::Node;
 
-use super::settings::MILESTONE_FILE;
+use super::settings::{MILESTONE_FILE, MILESTONE_OWNER_FILE, noted_founding};
 
 const MILESTONE: Envelope = Envelope { name: "ledger milestone", magic: *b"CRNM", version: 2 };
 /// Gathers the commits of a busy ledger into few writes.
@@ -28,8 +28,8 @@ impl MilestoneFile {
     /// `founding` is from the node's certificate. A rehearsal's milestone names the real ledger as replaced, and would halt it.
     /// So a node of a filled cluster notes whose the milestone is, and any other node removes it.
     pub fn claim(node_dir: &Path, founding: u64) -> Self {
-        let (milestone, note) = (node_dir.join(MILESTONE_FILE), node_dir.join("milestone-owner"));
-        let owner = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
+        let (milestone, note) = (node_dir.join(MILESTONE_FILE), node_dir.join(MILESTONE_OWNER_FILE));
+        let owner = noted_founding(node_dir).unwrap_or(0);
         if owner != founding {
             // 0.5.0 wrote no such note.
             let is_own = |seen: Milestone| owner == 0 && seen.lineage().any(|ledger| ledger.0 == founding);

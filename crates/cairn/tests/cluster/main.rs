@@ -25,6 +25,7 @@ mod images;
 mod jobs;
 mod keeping;
 mod library;
+mod lost_settings;
 mod manual;
 mod membership;
 mod migrating;

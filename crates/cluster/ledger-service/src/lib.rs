@@ -129,6 +129,11 @@ pub fn found(disk: Arc<dyn Disk>, ledger: &Ledger, node: NodeId) -> Result<()> {
     Genesis { ledger: ledger.id(), voters, index, state, level: ledger.level() }.found(disk, node)
 }
 
+/// Some earlier state of the ledger, if a stopped node's `disk` has one.
+pub fn stored(disk: &dyn Disk) -> Result<Option<Ledger>> {
+    cairn_raft::stored_state(disk)?.map(|state| Ledger::decode(&state)).transpose()
+}
+
 pub struct LedgerService {
     env: Env,
     settings: Settings,

@@ -4,6 +4,7 @@
 mod contact;
 mod entrance;
 pub mod invitations;
+pub mod remains;
 mod roll_call;
 
 use std::{

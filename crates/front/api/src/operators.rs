@@ -3,7 +3,10 @@
 use std::{path::PathBuf, time::Duration};
 
 use cairn_core::{OperatorRole, Principal, Result, Timestamp, check_name, ensure, escape};
-use cairn_credentials::{credential, settings_file};
+use cairn_credentials::{
+    replacing::{Holder, check_may_replace},
+    settings_file,
+};
 use cairn_env::Access;
 use cairn_format::snapshot::seal_note;
 use cairn_ledger::{Command, Operator, OperatorSpec, Outcome, queries::ListHosts, team::ListOperators};
@@ -85,7 +88,7 @@ pub async fn add(call: &Call, Add { name, role, valid_for, out }: Add) -> Result
         Invalid,
         "--valid-for must be above zero; leave it out for no limit"
     );
-    credential::check_is_not_admins(&out)?;
+    check_may_replace(&out, Holder::Operator(&name))?;
     let (own, cluster) = (call.credential()?, call.cluster()?);
     let (admin, ledger) = (own.admin()?, call.ledger()?);
     let reads_notes =

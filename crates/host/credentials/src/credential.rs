@@ -1,11 +1,6 @@
 //! The credential file of a host, an operator or the admin. `docs/reference/formats/credentials.md` describes it.
 
-use std::{
-    fs,
-    io::{self, Read},
-    path::Path,
-    sync::OnceLock,
-};
+use std::{path::Path, sync::OnceLock};
 
 use cairn_core::envelope::Envelope;
 use cairn_core::{Context, OperatorRole, Principal, Result, ensure, error, escape_path};
@@ -30,8 +25,6 @@ const ADMIN_NOTICE: &str = "Cairn admin credential. It opens every backup, and n
                             keep a copy outside the cluster, and let nobody else read it.";
 const HOST_NOTICE: &str = "Cairn host credential. Whoever reads it can restore this host's backups.";
 const OPERATOR_NOTICE: &str = "Cairn operator credential. If it leaks, run `cairn operator revoke`.";
-/// Only comments and the list of nodes come before it.
-const ADMIN_KEY_WITHIN_BYTES: u64 = 1 << 20;
 const EXCERPTS: Envelope = Envelope { name: "list of excerpts", magic: *b"CRNX", version: 1 };
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -481,28 +474,6 @@ fn keyring_of(admin_key: &Key, host: &Host) -> Keyring {
     )
 }
 
-/// Call it before writing a credential to `file`. Nothing could replace the admin's.
-pub fn check_is_not_admins(file: &Path) -> Result<()> {
-    let read = || -> io::Result<bool> {
-        if !fs::metadata(file)?.is_file() {
-            return Ok(false);
-        }
-        let mut start = Vec::new();
-        fs::File::open(file)?.take(ADMIN_KEY_WITHIN_BYTES).read_to_end(&mut start)?;
-        // One that an edit has spoilt doesn't load, and still has the key.
-        let has_key = |line: &str| line.split_once('=').is_some_and(|(name, _)| name.trim() == "admin");
-        Ok(String::from_utf8_lossy(&start).lines().any(has_key))
-    };
-    let is_admins = match read() {
-        Err(cause) if matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => false,
-        read => {
-            read.context(|| format!("can't tell whether {} is an admin's credential", escape_path(file)))?
-        }
-    } || file.is_file() && Credential::load(file).is_ok_and(|known| known.admin().is_ok());
-    ensure!(!is_admins, Invalid, "{} is an admin's credential; choose another file", escape_path(file));
-    Ok(())
-}
-
 pub fn random_secret() -> [u8; 32] {
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).expect("the system has a source of randomness");
@@ -515,21 +486,6 @@ fn short_hash(value: &impl Serialize) -> String {
 
 fn authority_of(admin_key: &Key) -> Authority {
     Authority::from_seed(&admin_key.derive("authority", &[]).0)
-}
-
-#[test]
-fn an_admins_credential_is_not_replaced_even_if_it_does_not_load() -> Result<()> {
-    let (folder, text) = (tempfile::tempdir()?, Credential::generate(vec!["node:7440".parse()?]).render());
-    let file = folder.path().join("out.toml");
-    check_is_not_admins(&file)?;
-    for admins in
-        [text.clone(), text.replace("node:7440", "node"), text.replace("version = 1", "version = 2")]
-    {
-        fs::write(&file, admins)?;
-        assert!(check_is_not_admins(&file).is_err());
-    }
-    fs::write(&file, "name = \"admin\"")?;
-    check_is_not_admins(&file)
 }
 
 #[test]

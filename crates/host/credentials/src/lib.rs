@@ -7,6 +7,7 @@ mod delegated;
 mod kept_map;
 mod key_files;
 pub mod known_nodes;
+pub mod replacing;
 mod seen_ledger;
 pub mod settings_file;
 

@@ -187,6 +187,11 @@ pub struct MirrorLag {
 }
 
 impl Mirroring {
+    /// A fill below level 6 has left no such trace.
+    pub fn was_filled(&self) -> bool {
+        self.awaits_fill || self.taken_in.is_some()
+    }
+
     /// For a query. It still shows that the cluster was filled.
     pub(crate) fn without_originals_rules(&self) -> Self {
         Self { taken_in: self.taken_in.as_ref().map(|_| TakenIn::default()), ..self.clone() }

@@ -45,13 +45,13 @@ use self::{
     calls::Calls,
     gaps::Gaps,
     health::{Condition, LOOK_EVERY, Service},
-    label::Mounts,
     loaded::Wear,
     monitor::{Claims, DiskMonitor},
     stray_journals::StrayJournals,
 };
 pub use self::{
     gaps::Basis,
+    label::{Label, Mounts},
     loaded::{LoadedDisk, STAGING_FOLDER},
     readers::Admission,
     rebalance::{Cursors, Shift},

@@ -8,7 +8,11 @@ use std::{
 };
 
 use cairn_core::{Context, Result, check_name, error, escape, escape_path};
-use cairn_credentials::{credential, settings_file};
+use cairn_credentials::{
+    credential::Enroller,
+    replacing::{Holder, check_may_replace},
+    settings_file,
+};
 use cairn_env::Access;
 use cairn_ledger::{Command, Host, Outcome, queries::ListHosts, team::ListOperators};
 use cairn_ledger_client::LedgerClient;
@@ -137,7 +141,7 @@ enum Purpose {
 /// Returns each host as its new credential must have it.
 pub(super) async fn enrol_in_ledger(
     ledger: &LedgerClient,
-    enroller: &credential::Enroller,
+    enroller: &Enroller,
     names: Vec<String>,
     group: Option<u32>,
     rotate: bool,
@@ -169,8 +173,8 @@ async fn enrol(
     purpose: Purpose,
     group: Option<u32>,
 ) -> Result<Vec<Written>> {
-    for (_, file) in &hosts {
-        credential::check_is_not_admins(file)?;
+    for (name, file) in &hosts {
+        check_may_replace(file, Holder::Host(name))?;
         settings_file::check_writable(file)?;
     }
     let enroller = call.credential()?.enroller()?;

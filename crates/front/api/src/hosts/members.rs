@@ -3,7 +3,10 @@
 use std::path::PathBuf;
 
 use cairn_core::{Result, check_name, ensure, error};
-use cairn_credentials::{credential, settings_file};
+use cairn_credentials::{
+    replacing::{Holder, check_may_replace},
+    settings_file,
+};
 use cairn_env::Access;
 use cairn_ledger::{Command, HostMember, Outcome, queries::ListHosts};
 
@@ -20,7 +23,7 @@ pub async fn add_member(
 ) -> Result<Enrolled> {
     let (admin, ledger) = (call.credential()?.admin()?, call.ledger()?);
     [&host, &name].into_iter().try_for_each(|name| check_name(name))?;
-    credential::check_is_not_admins(&file)?;
+    check_may_replace(&file, Holder::Host(&host))?;
     settings_file::check_writable(&file)?;
     let map = ledger.refresh_map().await?;
     ensure!(

@@ -2,6 +2,7 @@
 
 mod drain;
 mod rebuild;
+mod reissue;
 pub mod settings;
 mod token;
 
@@ -18,6 +19,7 @@ use serde::Serialize;
 pub use self::{
     drain::{DrainCancelled, DrainPlan, Draining, cancel_drain, obstacle_to_drain, plan_drain},
     rebuild::{Rebuilding, rebuild_site},
+    reissue::{Reissue, Reissued, reissue},
 };
 use self::{
     settings::{NodeSettings, SETTINGS_FILE},

@@ -19,6 +19,8 @@ use serde::{Deserialize, Serialize};
 
 pub const SETTINGS_FILE: &str = "node.toml";
 pub const MILESTONE_FILE: &str = "milestone";
+/// Has the founding of the node that last ran in the folder, unless that was always 0.
+pub const MILESTONE_OWNER_FILE: &str = "milestone-owner";
 pub const KNOWN_NODES_FILE: &str = "known-nodes";
 /// Far more than a machine holds. Each lookup of a shard asks every disk, and each report names them all.
 const MAX_DISKS: usize = 256;
@@ -120,6 +122,19 @@ impl NodeSettings {
             is_witness: self.witness,
         }
     }
+}
+
+/// What the labels on a cluster's disks call it.
+pub fn cluster_mark(identity: &Identity) -> u64 {
+    // Line ends and indentation may differ between copies of the certificate.
+    let authority: String = identity.authority.split_whitespace().collect();
+    let hash = blake3::hash(authority.as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// The founding that [`MILESTONE_OWNER_FILE`] has.
+pub fn noted_founding(dir: &Path) -> Option<u64> {
+    fs::read_to_string(dir.join(MILESTONE_OWNER_FILE)).ok()?.parse().ok()
 }
 
 /// It looks at no disk, since one that is dead or hung mustn't keep the node from starting.
