@@ -35,12 +35,12 @@ pub enum Args {
     Schedule {
         #[arg(value_parser = mirrors::AddressParser, required_unless_present = "off")]
         url: Option<Address>,
-        /// How often to push
-        #[arg(long, value_name = "DURATION", value_parser = units::parse_duration, default_value = "24h")]
-        every: Duration,
+        /// How often to push [default: as before, or 24h]
+        #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
+        every: Option<Duration>,
         #[command(flatten)]
         terms: Terms,
-        /// Stop pushing to this mirror, or to the only one, and stop watching its lag. The mirror stays as it is
+        /// Stop pushing to this mirror, or to the only one. The mirror stays as it is
         #[arg(long, conflicts_with_all = ["every", "terms"])]
         off: bool,
     },
@@ -64,14 +64,28 @@ pub struct Terms {
     /// How long the mirror keeps a snapshot that the cluster has forgotten [default: as before, or 14d]
     #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
     delay: Option<Duration>,
-    /// The most bytes a second that all nodes together send, such as 100MB
-    #[arg(long, value_name = "RATE", value_parser = units::parse_bytes)]
-    limit_upload: Option<u64>,
+    /// The most bytes a second that all nodes together send, such as 100MB, or `none` [default: as scheduled]
+    #[arg(long, value_name = "RATE", value_parser = parse_limit)]
+    limit_upload: Option<Limit>,
+    /// Drop the forgotten snapshots of all hosts that a shorter --delay no longer keeps
+    #[arg(long, requires = "delay")]
+    yes: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Limit(Option<u64>);
+
+fn parse_limit(text: &str) -> Result<Limit, String> {
+    (text != "none")
+        .then(|| units::parse_bytes(text))
+        .transpose()
+        .map(Limit)
+        .map_err(|cause| cause.to_string())
 }
 
 impl From<Terms> for mirroring::Terms {
-    fn from(Terms { delay, limit_upload }: Terms) -> Self {
-        Self { delay, limit_upload }
+    fn from(Terms { delay, limit_upload, yes }: Terms) -> Self {
+        Self { delay, limit_upload: limit_upload.map(|limit| limit.0), yes }
     }
 }
 
@@ -126,7 +140,13 @@ fn summarise(done: &Pushed) -> String {
         done.snapshots,
         units::bytes(done.bytes_stored)
     )];
+    let unlisted = format!(
+        "snapshots that the mirror listed are forgotten in this cluster, and go after the delay unless they are held, such as {}",
+        Vec::from_iter(done.first_unlisted.iter().map(ToString::to_string)).join(", ")
+    );
     let remarks = [
+        (done.snapshots_dropped, "forgotten snapshots were dropped, since their delay is over"),
+        (done.snapshots_unlisted, &*unlisted),
         (
             done.objects_mended,
             "objects were missing or damaged, and all that the cluster has of them was sent again",

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cairn_api::{
+    mirrors::Delay,
     policy::{self, OwnRules, Shown},
     rules::describe,
 };
@@ -10,7 +11,7 @@ use cairn_core::Result;
 use cairn_ledger::Hours;
 use cairn_upkeep::hours;
 
-use crate::{context::Context, exit::Exit, rules::RuleArgs, units};
+use crate::{context::Context, exit::Exit, output, rules::RuleArgs, units};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -146,8 +147,17 @@ fn text(policy: &Shown) -> String {
         true => period,
         false => format!("{in_force} for another {wait}, and then {period}"),
     };
-    let mirrors = policy.mirror.iter().chain(&policy.other_mirrors);
-    let mirror = String::from_iter(mirrors.map(|schedule| format!("\nmirror   {schedule}")));
+    let describe_mirror = |Delay { url, delay }: &Delay| {
+        let schedule =
+            policy.mirror.iter().chain(&policy.other_mirrors).find(|schedule| schedule.url == *url);
+        let pushes =
+            schedule.map_or_else(|| format!("to {} by hand", output::escape(url)), ToString::to_string);
+        match delay {
+            Some(delay) => format!("\nmirror   {pushes}, with a delay of {}", units::duration(*delay)),
+            None => format!("\nmirror   {pushes}, with a delay that only the mirror knows so far"),
+        }
+    };
+    let mirror = String::from_iter(policy.mirror_delays.iter().map(describe_mirror));
     format!(
         "keep     {keep}\ncollect  {collect}\ngrace    {grace}\nlock     {lock}\nbackups  {backups}{mirror}"
     )

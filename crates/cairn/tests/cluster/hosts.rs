@@ -223,7 +223,7 @@ fn a_fill_stops_no_host_for_the_waste_in_the_mirrors_packs() -> Result<()> {
     let first = web.snapshot(&files)?;
     (6..12).try_for_each(|n| fs::remove_file(files.join(n.to_string())))?;
     web.snapshot(&files)?;
-    push(admin, &url, &["--delay", "0s"])?;
+    push(admin, &url, &["--delay", "0s", "--yes"])?;
     admin.run(&["forget", &first])?.ok()?;
     admin.run(&["gc", "--purge"])?.ok()?;
     admin.run(&["host", "set", "web", "--quota", "2500KB"])?.ok()?;

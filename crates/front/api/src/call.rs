@@ -146,7 +146,10 @@ impl Call {
 }
 
 /// A leader of the previous release doesn't know the question, and so has no doubts.
-async fn ask_if_known<R: LeaderRpc<Reply: Default>>(ledger: &LedgerClient, question: R) -> Result<R::Reply> {
+pub(crate) async fn ask_if_known<R: LeaderRpc<Reply: Default>>(
+    ledger: &LedgerClient,
+    question: R,
+) -> Result<R::Reply> {
     match ledger.ask(question).await {
         Err(error) if error.is(ErrorKind::Newer) => Ok(Default::default()),
         answer => answer,

@@ -3,25 +3,35 @@
 use std::time::Duration;
 
 use cairn_buckets::RealBuckets;
-use cairn_core::{Level, Result, Timestamp, ensure, error, escape};
-use cairn_ledger::{Command, MirrorSchedule, keeping::GetUsage, queries::GetMirroring};
+use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure, escape};
+use cairn_ledger::{
+    Command, MirrorSchedule,
+    keeping::GetUsage,
+    queries::{GetMirroring, ListMirrorDelays},
+};
 pub use cairn_mirror::push::{Phase, Progress};
 use cairn_mirror::{Address, Buckets, push};
 use serde::Serialize;
 use tokio::sync::watch;
 
 use crate::{
-    Call, Topic, check,
+    Call, Topic,
+    call::ask_if_known,
+    check,
     json::as_text,
     mirrors::{self, Schedule},
 };
+
+const DEFAULT_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy, Default)]
 pub struct Terms {
     /// How long the mirror keeps a snapshot that the cluster has forgotten. `None` is as before, or 14 days.
     pub delay: Option<Duration>,
-    /// The most bytes a second that all nodes together send.
-    pub limit_upload: Option<u64>,
+    /// The most bytes a second that all nodes together send. `None` is as in the schedule, and `Some(None)` is no limit.
+    pub limit_upload: Option<Option<u64>>,
+    /// Agrees to lose the snapshots that a shorter delay drops.
+    pub yes: bool,
 }
 
 #[derive(Clone)]
@@ -44,6 +54,10 @@ pub struct Pushed {
     pub snapshots: u64,
     pub snapshots_added: u64,
     pub snapshots_left_out: u64,
+    pub snapshots_dropped: u64,
+    pub snapshots_unlisted: u64,
+    #[serde(serialize_with = "as_text")]
+    pub first_unlisted: Vec<SnapshotId>,
     pub bytes_sent: u64,
     pub bytes_stored: u64,
     pub objects_mended: u64,
@@ -81,9 +95,9 @@ pub struct Filled {
 impl Terms {
     fn check(self) -> Result<()> {
         ensure!(
-            self.limit_upload != Some(0),
+            self.limit_upload != Some(Some(0)),
             Invalid,
-            "--limit-upload must be above 0; leave it out for no limit"
+            "--limit-upload must be above 0; write `none` for no limit"
         );
         Ok(())
     }
@@ -93,7 +107,7 @@ impl Terms {
 pub async fn push(
     call: &Call,
     Push { address, terms, purge, anew, take_over }: Push,
-    show: impl FnMut(&Progress),
+    mut show: impl FnMut(&Progress),
 ) -> Result<Pushed> {
     call.credential()?.admin()?;
     terms.check()?;
@@ -101,11 +115,21 @@ pub async fn push(
     let options = push::Options {
         access: if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None },
         delay: terms.delay,
-        bytes_per_second: terms.limit_upload,
+        bytes_per_second: terms.limit_upload.map(|limit| limit.unwrap_or(u64::MAX)),
+        may_drop: terms.yes,
         purge,
         anew,
         take_over,
         ..push::Options::to(address)
+    };
+    let mut interruption = None;
+    let show = |progress: &Progress| {
+        if let Some(cause) = &progress.interruption
+            && interruption.replace(cause.clone()).as_ref() != Some(cause)
+        {
+            call.warn(Topic::Mirror, format!("the push was interrupted, and tries again: {}", escape(cause)));
+        }
+        show(progress);
     };
     let done = push::push(&ledger, options, show).await?;
     let has_not_erased = purge && (done.held_back.is_some() || done.refused_removal.is_some());
@@ -116,6 +140,9 @@ pub async fn push(
         snapshots: done.snapshots,
         snapshots_added: done.snapshots_added,
         snapshots_left_out: done.snapshots_left_out,
+        snapshots_dropped: done.snapshots_dropped,
+        snapshots_unlisted: done.snapshots_unlisted,
+        first_unlisted: done.first_unlisted,
         bytes_sent: done.bytes_sent,
         bytes_stored: done.bytes_stored,
         objects_mended: done.objects_mended,
@@ -128,25 +155,58 @@ pub async fn push(
     })
 }
 
-/// Has the cluster push to this mirror by itself, beside any others.
-pub async fn schedule(call: &Call, address: Address, every: Duration, terms: Terms) -> Result<Scheduled> {
+/// Has the cluster push to this mirror by itself, beside any others. What isn't given stays as it is.
+pub async fn schedule(
+    call: &Call,
+    address: Address,
+    every: Option<Duration>,
+    terms: Terms,
+) -> Result<Scheduled> {
     call.credential()?.admin()?;
     terms.check()?;
-    ensure!(every >= Duration::from_secs(1), Invalid, "--every must be at least 1s; --off ends the schedule");
-    let (Terms { delay, limit_upload: bytes_per_second }, ledger) = (terms, call.ledger()?);
-    let (url, (earlier, _)) = (address.to_string(), ledger.ask(GetMirroring).await?);
+    let is_too_short = every.is_some_and(|every| every < Duration::from_secs(1));
+    ensure!(!is_too_short, Invalid, "--every must be at least 1s; --off ends the schedule");
+    let (ledger, url) = (call.ledger()?, address.to_string());
+    let (level, (earlier, _)) = (ledger.refresh_map().await?.level, ledger.ask(GetMirroring).await?);
     let others = Vec::from_iter(earlier.schedules().filter(|other| other.url != url).cloned());
     if let Some(other) = others.first() {
         ensure!(
-            ledger.refresh_map().await?.level >= Level::SEVENTH,
+            level >= Level::SEVENTH,
             LevelTooLow,
             "{} is scheduled already, and a second schedule needs format level 7; see `cairn level`, and until then run \
              `cairn mirror push` for this mirror from a timer of your own",
             escape(&other.url)
         );
     }
-    let delay = delay.or(earlier.schedule_of(&url).and_then(|earlier| earlier.delay));
-    let schedule = MirrorSchedule { url, every, delay, bytes_per_second };
+    let own = earlier.schedule_of(&url);
+    let every = every.or(own.map(|own| own.every)).unwrap_or(DEFAULT_INTERVAL);
+    let bytes_per_second = terms.limit_upload.unwrap_or(own.and_then(|own| own.bytes_per_second));
+    let scheduled_delay = own.and_then(|own| own.delay);
+    if let Some(delay) = terms.delay {
+        ensure!(
+            level >= Level::EIGHTH || scheduled_delay <= Some(delay),
+            LevelTooLow,
+            "a schedule's delay can be shortened only from format level 8; see `cairn level`, or end the schedule, push \
+             with that delay, and set the schedule again"
+        );
+        match ask_if_known(&ledger, ListMirrorDelays).await?.get(&url) {
+            Some(present) if present.is_none_or(|present| delay < present) => {
+                // Only a push can tell which snapshots would go.
+                call.inform(Topic::Mirror, "pushing now, to give the mirror that delay");
+                let plain = push::Options::to(address);
+                let options =
+                    push::Options { delay: Some(delay), bytes_per_second, may_drop: terms.yes, ..plain };
+                push::push(&ledger, options, |_| {}).await?;
+            }
+            None if level >= Level::EIGHTH => {
+                ledger
+                    .submit(Command::SetMirrorDelay { name: url.clone(), delay, may_shorten: true })
+                    .await?;
+            }
+            _ => {}
+        }
+    }
+    let schedule = MirrorSchedule { url, every, delay: terms.delay.or(scheduled_delay), bytes_per_second };
     ledger.submit(Command::ScheduleMirror(Some(schedule.clone()))).await?;
     Ok(Scheduled { schedule: Some(schedule.into()), others: others.into_iter().map(Into::into).collect() })
 }
@@ -160,13 +220,14 @@ pub async fn end_schedule(call: &Call, address: Option<Address>) -> Result<Sched
     ensure!(url.is_some() || all.len() <= 1, Invalid, "name the mirror whose schedule is to end: {names}");
     let (mut ended, others): (Vec<_>, Vec<_>) =
         all.into_iter().partition(|it| url.as_ref().is_none_or(|url| it.url == *url));
-    ledger
-        .submit(match ended.pop() {
-            _ if others.is_empty() => Command::ScheduleMirror(None),
-            Some(schedule) => Command::EndMirrorSchedule(schedule.url),
-            None => return Err(error!(NotFound, "only these mirrors are scheduled: {names}")),
-        })
-        .await?;
+    match ended.pop() {
+        // Another schedule may have been set since this one looked.
+        Some(schedule) if ledger.refresh_map().await?.level >= Level::SEVENTH => {
+            ledger.submit(Command::EndMirrorSchedule(schedule.url)).await?;
+        }
+        Some(_) => _ = ledger.submit(Command::ScheduleMirror(None)).await?,
+        None => ensure!(others.is_empty(), NotFound, "only these mirrors are scheduled: {names}"),
+    }
     Ok(Scheduled { schedule: None, others: others.into_iter().map(Into::into).collect() })
 }
 

@@ -1,6 +1,6 @@
 //! What operations share of mirrors: opening one, and finding snapshots in it.
 
-use std::{fmt, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cairn_buckets::RealBuckets;
 use cairn_core::{ErrorKind, Result, SnapshotId, ensure, escape};
@@ -15,13 +15,22 @@ use serde::{Serialize, Serializer};
 
 use crate::{Call, Topic};
 
+/// How long a mirror keeps a snapshot that the cluster has forgotten.
+#[derive(Serialize)]
+pub struct Delay {
+    pub url: String,
+    /// `None` if only the mirror knows it, until its next push.
+    #[serde(serialize_with = "in_words")]
+    pub delay: Option<Duration>,
+}
+
 /// How the cluster pushes by itself. It displays as "to URL every 1day".
 #[derive(Clone, Serialize)]
 pub struct Schedule {
     pub url: String,
     #[serde(serialize_with = "in_words")]
     pub every: Duration,
-    /// How long the mirror keeps a snapshot that the cluster has forgotten, if that was set.
+    /// How long the mirror keeps a snapshot that the cluster has forgotten, if the cluster knows that.
     #[serde(serialize_with = "in_words")]
     pub delay: Option<Duration>,
     /// In bytes a second.
@@ -164,7 +173,7 @@ async fn tell_of_revocation(call: &Call) -> Result<bool> {
     Ok(!may_be_lost)
 }
 
-/// What `latest` means. A forgotten snapshot counts only if no listed one is of the host or job that was asked for.
+/// What `latest` means. A snapshot that had been forgotten by the time that was asked for counts only if no other fits.
 pub(crate) async fn find_latest(
     call: &Call,
     mirror: &Arc<Mirror>,
@@ -172,7 +181,11 @@ pub(crate) async fn find_latest(
     host: Option<&str>,
 ) -> Result<Latest> {
     let (credential, rows) = (call.credential()?, snapshots(call, mirror, host, ANY_ID).await?);
-    let (listed, forgotten): (Vec<_>, _) = rows.into_iter().partition(|row| row.forgotten.is_none());
+    let forgotten_ids =
+        BTreeSet::from_iter(rows.iter().filter(|row| row.forgotten.is_some()).map(|row| row.record.id()));
+    let was_listed =
+        |row: &SnapshotRow| row.forgotten.is_none_or(|since| wanted.at.is_some_and(|at| at < since));
+    let (listed, forgotten): (Vec<_>, _) = rows.into_iter().partition(was_listed);
     let find = |rows: Vec<SnapshotRow>| {
         wanted.find_among(
             rows.into_iter().map(Into::into).collect(),
@@ -181,16 +194,16 @@ pub(crate) async fn find_latest(
             |record| credential.keys_for(record),
         )
     };
-    match find(listed).await {
-        Err(error) if error.is(ErrorKind::NotFound) => {
-            let latest = find(forgotten).await?;
-            let id = latest.chosen.id;
-            call.warn(
-                Topic::ForgottenSnapshot,
-                format!("using snapshot {id}, which the cluster had forgotten, since no other fits"),
-            );
-            Ok(latest)
-        }
-        found => found,
+    let (latest, why) = match find(listed).await {
+        Err(error) if error.is(ErrorKind::NotFound) => (find(forgotten).await?, "since no other fits"),
+        found => (found?, "after that date"),
+    };
+    let (id, time) = (latest.chosen.id, cairn_units::local_time(latest.chosen.time));
+    if forgotten_ids.contains(&id) {
+        call.warn(
+            Topic::ForgottenSnapshot,
+            format!("using snapshot {id} of {time}, which the cluster had forgotten, {why}"),
+        );
     }
+    Ok(latest)
 }

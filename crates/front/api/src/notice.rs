@@ -72,6 +72,8 @@ pub enum Topic {
     NamesEncrypted,
     /// How far a fill has come.
     FillProgress,
+    /// A push to a mirror has begun unasked, or was interrupted.
+    Mirror,
     /// A host can't back up, as it is over its quota.
     OverQuota,
     /// A new credential reads the backups that a host has made already.

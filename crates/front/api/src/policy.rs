@@ -7,16 +7,18 @@ use cairn_env::Access;
 use cairn_format::series::short_id;
 use cairn_ledger::{
     Command, Hosts, Hours, Policy, Retention, Rules, Scope,
-    queries::{GetMirroring, ListHosts},
+    queries::{GetMirroring, ListHosts, ListMirrorDelays},
     team::GetLock,
 };
 use cairn_upkeep::retention;
 use serde::Serialize;
 
 use crate::{
-    Call, jobs,
+    Call,
+    call::ask_if_known,
+    jobs,
     json::{as_period, as_text},
-    mirrors::Schedule,
+    mirrors::{Delay, Schedule},
     rules::{self, RuleChanges},
 };
 
@@ -79,6 +81,8 @@ pub struct Shown {
     pub mirror: Option<Schedule>,
     /// The schedules after the first.
     pub other_mirrors: Vec<Schedule>,
+    /// Of each mirror that is scheduled, or has had a push.
+    pub mirror_delays: Vec<Delay>,
     /// Whether any of the rules lets a snapshot go.
     #[serde(skip)]
     pub can_expire: bool,
@@ -99,6 +103,8 @@ pub async fn show(call: &Call) -> Result<Shown> {
     let policy = ledger.refresh_map().await?.settings.policy;
     let (retention, hosts) = (retention::stored(&ledger).await?, ledger.ask(ListHosts).await?);
     let (mirroring, _) = ledger.ask(GetMirroring).await?;
+    let mut delays = ask_if_known(&ledger, ListMirrorDelays).await?;
+    delays.extend(mirroring.schedules().map(|schedule| (schedule.url.clone(), schedule.delay)));
     let (lock, now) = ledger.ask(GetLock).await?;
     let names = BTreeMap::from_iter(hosts.iter().map(|host| (Some(host.id), host.name.as_str())));
     let own = |(&scope, rules): (&Scope, &Rules)| OwnRules {
@@ -119,6 +125,7 @@ pub async fn show(call: &Call) -> Result<Shown> {
         max_backups: policy.max_backups,
         mirror: mirroring.schedule.map(Schedule::from),
         other_mirrors: mirroring.others.into_iter().map(|other| other.schedule.into()).collect(),
+        mirror_delays: delays.into_iter().map(|(url, delay)| Delay { url, delay }).collect(),
         can_expire: retention.can_expire(),
     })
 }

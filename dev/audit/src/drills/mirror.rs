@@ -18,7 +18,7 @@ pub fn killed(cairn: &Path, dir: &Path) -> Result<()> {
     fs::create_dir(dir.join("mirror"))?;
     let url = format!("file://{}", std::path::absolute(dir.join("mirror"))?.display());
     // With no delay, every push deletes too.
-    let push = ["mirror", "push", &url, "--delay=0s"];
+    let push = ["mirror", "push", &url, "--delay=0s", "--yes"];
     let mut forgotten = Vec::new();
     for night in 0..NIGHTS {
         scene.night()?;

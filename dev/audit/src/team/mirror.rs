@@ -35,8 +35,10 @@ pub fn run(team: &Team) -> Result<()> {
 pub fn push(team: &Team, actor: &Actor) -> Result<Vec<Snapshot>> {
     let undeleted_before = team.undeleted.lock().len();
     let before = ids(&team.read::<Vec<Snapshot>>(&["snapshots"])?);
-    let (push, mut outcome) =
-        (["mirror", "push", URL, ["--delay=0s", "--delay=10s"][fastrand::usize(..2)]], Ok(IgnoredAny));
+    let (push, mut outcome) = (
+        ["mirror", "push", URL, ["--delay=0s", "--delay=10s"][fastrand::usize(..2)], "--yes"],
+        Ok(IgnoredAny),
+    );
     // S3 refuses a node for as long as its clock is wrong.
     wait_until(|| {
         outcome = team.read(&push);

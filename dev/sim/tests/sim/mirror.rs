@@ -161,6 +161,7 @@ async fn push(cluster: &TestCluster) -> Result<cairn_mirror::push::Progress> {
         take_over: false,
         is_namesake: false,
         revising: None,
+        may_drop: true,
     };
     cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await
 }
@@ -209,6 +210,7 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
                 take_over: false,
                 is_namesake: false,
                 revising: None,
+                may_drop: true,
             };
             cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await.unwrap();
             let objects = bucket.0.lock().objects.clone();
@@ -244,7 +246,12 @@ fn a_purge_that_cannot_commit_removes_no_pack_that_the_next_push_relies_on() {
         let mut packs = bucket.0.lock().objects.clone();
         packs.retain(|name, _| name.starts_with("packs"));
         bucket.0.lock().is_overshot = true;
-        let purge = Options { purge: true, delay: Some(Duration::ZERO), ..Options::to(URL.parse().unwrap()) };
+        let purge = Options {
+            purge: true,
+            delay: Some(Duration::ZERO),
+            may_drop: true,
+            ..Options::to(URL.parse().unwrap())
+        };
         cairn_mirror::push::push(&cluster.admin.ledger, purge, |_| {}).await.unwrap_err();
         let objects = bucket.0.lock().objects.clone();
         assert!(read_all(&cluster, &host.keys, objects).await.unwrap().contains(&old));
@@ -312,6 +319,7 @@ fn a_full_disk_of_a_node_is_not_taken_for_a_full_mirror() {
             take_over: false,
             is_namesake: false,
             revising: None,
+            may_drop: true,
         };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();

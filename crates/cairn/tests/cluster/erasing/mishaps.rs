@@ -32,7 +32,7 @@ fn the_mirror_keeps_the_only_whole_copy_of_what_an_undo_has_brought_back() -> Re
     assert_eq!(erase_while_the_mirror_is_away(&site, "--undo")?.code, Some(3));
     lose_all(&mut site.cluster, 1)?;
     for _ in 0..3 {
-        admin.run(&["mirror", "push", &url, "--delay", "0s"])?;
+        admin.run(&["mirror", "push", &url, "--delay", "0s", "--yes"])?;
     }
     assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, 1);
     Ok(())

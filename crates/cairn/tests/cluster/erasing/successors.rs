@@ -31,7 +31,9 @@ fn the_mirror_hides_it_at_the_next_push_and_drops_it_after_the_delay_and_the_hol
     site.start_erasing(filled.admin(), &["--undo"])?.wait()?.ok()?;
     assert_eq!(site.count_with_acme(filled.admin(), &[])?, 2);
 
-    let purge = || admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s"]).map(|pushed| pushed.code);
+    let purge = || {
+        admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s", "--yes"]).map(|pushed| pushed.code)
+    };
     admin.run(&["undelete", &forgotten])?.ok()?;
     admin.run(&["hold", "add", "case", &held])?.ok()?;
     assert_eq!([purge()?, purge()?, purge()?], [Some(3); 3]);
@@ -184,7 +186,7 @@ fn an_erasure_and_its_undoing_reach_readers_and_fills_of_the_mirror_without_a_pu
     let mut site = Site::start(ClusterSpec::nodes(1))?;
     let (admin, (_, url)) = (site.admin.clone(), in_folder(&site.cluster));
     let id = site.back_up()?;
-    push(&admin, &url, &["--delay", "0s"])?;
+    push(&admin, &url, &["--delay", "0s", "--yes"])?;
     // The mirror may be a copy that was made once, so it hears of neither.
     site.host.snapshot(&site.homes)?;
     admin.run(&["forget", &id])?.ok()?;
@@ -215,7 +217,7 @@ fn an_erasure_names_the_snapshots_with_its_paths_that_only_a_mirror_has() -> Res
     let named =
         Vec::from_iter(report["unfinished"].as_array().into_iter().flatten().map(|it| it["id"].as_str()));
     assert_eq!((erased.code, named), (Some(3), vec![Some(&*with)]));
-    push(&admin, &url, &["--delay", "0s"])?;
+    push(&admin, &url, &["--delay", "0s", "--yes"])?;
     site.erase(&["--yes"])?.ok().map(drop)
 }
 
@@ -282,7 +284,7 @@ fn a_purge_that_mends_the_mirror_sends_no_erased_chunk() -> Result<()> {
     push(&admin, &url, &[])?;
     site.erase(&["--yes"])?.ok()?;
     fs::remove_dir_all(folder.join("packs"))?;
-    push(&admin, &url, &["--purge", "--delay", "0s"])?;
+    push(&admin, &url, &["--purge", "--delay", "0s", "--yes"])?;
     assert_eq!((site.count_in_mirror(&chunks)?, site.count_with_acme(&admin, &["--mirror", &url])?), (0, 0));
     Ok(())
 }
@@ -300,7 +302,7 @@ fn a_rehearsals_erasure_goes_when_the_mirror_is_taken_back() -> Result<()> {
         push(owner, &url, &["--take-over"])?;
         assert_eq!(site.count_with_acme(&admin, &["--mirror", &url])?, with_acme);
     }
-    push(&admin, &url, &["--purge", "--delay", "0s"]).map(drop)
+    push(&admin, &url, &["--purge", "--delay", "0s", "--yes"]).map(drop)
 }
 
 #[test]

@@ -113,7 +113,7 @@ fn a_listing_that_shows_nothing_and_a_bucket_that_removes_nothing_do_no_harm() -
 
     s3.front.forbids_removal.store(true, Relaxed);
     admin.run(&["forget", &first, &second])?.ok()?;
-    push(admin, URL, &["--delay", "0s"])?;
+    push(admin, URL, &["--delay", "0s", "--yes"])?;
     assert!(push(admin, URL, &[])?["refused_removal"].is_string() && bytes_in(&s3.folder()) > 1 << 20);
     admin.run(&["check", "--mirror", URL])?.ok()?;
     s3.front.forbids_removal.store(false, Relaxed);
@@ -131,7 +131,7 @@ fn the_mirror_keeps_what_the_cluster_has_lost() -> Result<()> {
     let (admin, host, (_, url)) = (cluster.admin().clone(), cluster.host("web")?, in_folder(&cluster));
     let (files, later) = (source(&cluster, 1, 2)?, source(&cluster, 2, 1)?);
     let snapshot = host.snapshot(&files)?;
-    push(&admin, &url, &["--delay", "0s"])?;
+    push(&admin, &url, &["--delay", "0s", "--yes"])?;
     host.snapshot(&later)?;
     cluster.kill(0)?;
     fs::remove_dir_all(cluster.node_dir(0).join("data/store/volumes"))?;

@@ -68,7 +68,8 @@ fn every_mirrored_snapshot_outlives_killed_pushes_a_failing_s3_and_all_nodes() -
         let (step, delay) = (format!("mirror.{step}"), if night % 3 == 2 { "0s" } else { "1h" });
         s3.front.is_stormy.store(true, Relaxed);
         cluster.hooks().arm(&step)?;
-        let pushing = Process::start(&mut admin.command(&["mirror", "push", URL, "--delay", delay]))?;
+        let pushing =
+            Process::start(&mut admin.command(&["mirror", "push", URL, "--delay", delay, "--yes"]))?;
         let victim = cluster.node_with_pid(cluster.hooks().reached(&step)?)?;
         // The mirror is whole while a push stands at the step.
         let meanwhile = expect_all_restore(&admin, &made)?;

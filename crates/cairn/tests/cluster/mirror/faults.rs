@@ -135,7 +135,7 @@ fn a_full_mirror_lets_go_of_what_has_expired_and_then_takes_the_rest() -> Result
     let third = night(3, Some(&second))?;
     assert!(admin.run(&["mirror", "push", URL])?.stderr.contains("--purge"));
     assert_eq!(listed(&host, URL)?, [first, second]);
-    push(admin, URL, &["--delay", "0s"])?;
+    push(admin, URL, &["--delay", "0s", "--yes"])?;
     assert_eq!(listed(&host, URL)?, [&*third]);
     admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
 
@@ -163,7 +163,7 @@ fn a_purge_of_a_full_mirror_starts_the_delay_and_has_no_pack_copied() -> Result<
     host.snapshot(&source(&cluster, 3, 2)?)?;
     admin.run(&["forget", &first, &old])?.ok()?;
     *s3.front.quirk.lock() = Some(Quirk::HasQuota(8 << 20));
-    let purge = |delay| admin.run(&["mirror", "push", URL, "--purge", "--delay", delay]);
+    let purge = |delay| admin.run(&["mirror", "push", URL, "--purge", "--delay", delay, "--yes"]);
     assert_eq!(purge("1h")?.code, Some(1));
     assert!(host.json(&["snapshots", "--mirror", URL])?[0]["forgotten"].is_string());
     assert!(purge("0s")?.stdout.contains("was full"));
@@ -185,7 +185,7 @@ fn a_mirror_with_no_room_for_a_catalogue_frees_itself() -> Result<()> {
         assert_eq!(admin.run(&["mirror", "push", URL])?.code, Some(1));
         assert_eq!(listed(&host, URL)?, [first]);
         admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
-        assert_eq!(admin.run(&["mirror", "push", URL, "--purge", "--delay", "0s"])?.code, Some(3));
+        assert_eq!(admin.run(&["mirror", "push", URL, "--purge", "--delay", "0s", "--yes"])?.code, Some(3));
         assert_eq!(listed(&host, URL)?, [second]);
         admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
     }
@@ -338,6 +338,22 @@ fn a_mirror_that_was_recorded_under_two_names_of_its_server_becomes_one_again() 
 }
 
 #[test]
+fn a_push_is_incomplete_if_the_server_or_a_gateway_keeps_it_from_renewing_the_lock() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    *s3.front.lock_days.lock() = Some(1);
+    push(cluster.admin(), URL, &[])?;
+    *s3.front.lock_days.lock() = Some(30);
+    for quirk in [Quirk::FreezesLocks, Quirk::HidesLockBehindGateway] {
+        *s3.front.quirk.lock() = Some(quirk);
+        let pushed = cluster.admin().run(&["mirror", "push", URL])?;
+        assert!(pushed.code == Some(3) && pushed.stdout.contains("lock may run out"), "{pushed:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn neither_an_old_note_nor_a_gateways_404_passes_for_a_lock() -> Result<()> {
     let s3 = S3::start()?;
     let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
@@ -391,14 +407,14 @@ fn a_bucket_that_has_overshot_its_quota_loses_only_what_it_no_longer_lists() -> 
     push(admin, URL, &[])?;
     let overshoot = |is_so: bool| *s3.front.quirk.lock() = is_so.then_some(Quirk::HasHardQuota(3 << 20));
     overshoot(true);
-    let refusal = push(admin, URL, &["--purge", "--delay", "0s"]).unwrap_err().to_string();
+    let refusal = push(admin, URL, &["--purge", "--delay", "0s", "--yes"]).unwrap_err().to_string();
     assert!(refusal.contains("raise its quota"), "{refusal}");
     assert_eq!(listed(admin, URL)?, [old]);
     admin.run(&["check", "--read-data", "--mirror", URL])?.ok()?;
 
     // This drops the snapshot, and leaves its packs for the next push.
     overshoot(false);
-    push(admin, URL, &["--delay", "0s"])?;
+    push(admin, URL, &["--delay", "0s", "--yes"])?;
     overshoot(true);
     let new = host.snapshot(&source(&cluster, 2, 1)?)?;
     push(admin, URL, &[])?;

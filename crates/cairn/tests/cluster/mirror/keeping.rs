@@ -31,12 +31,12 @@ fn a_snapshot_that_is_held_or_locked_in_the_trash_stays_whole_in_the_mirror() ->
     push(admin, &url, &[])?;
     admin.run(&["hold", "add", "case", "--host", "web"])?.ok()?;
     for _ in 0..3 {
-        let purged = admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s"])?;
+        let purged = admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s", "--yes"])?;
         assert!(purged.code == Some(3) && purged.stdout.contains("locked or held"), "{purged:?}");
     }
     Manifest::of(&files)?.expect_same(&restored(&host, &url, &snapshot, &files)?)?;
     admin.run(&["hold", "release", "case"])?.ok()?;
-    (0..3).try_for_each(|_| push(admin, &url, &["--purge", "--delay", "0s"]).map(drop))?;
+    (0..3).try_for_each(|_| push(admin, &url, &["--purge", "--delay", "0s", "--yes"]).map(drop))?;
     assert!(listed(admin, &url)?.is_empty() && bytes_in(&folder.join("packs")) == 0);
     Ok(())
 }
@@ -54,7 +54,7 @@ fn a_damaged_snapshot_that_is_undeleted_stays_and_holds_up_no_other_erasure() ->
     admin.run(&["forget", &snapshot, &secret])?.ok()?;
     push(&admin, &url, &[])?;
     admin.run(&["undelete", &snapshot])?.ok()?;
-    (0..3).try_for_each(|_| push(&admin, &url, &["--purge", "--delay", "0s"]).map(drop))?;
+    (0..3).try_for_each(|_| push(&admin, &url, &["--purge", "--delay", "0s", "--yes"]).map(drop))?;
     assert!(bytes_in(&folder.join("packs")) < 1_100_000);
     Manifest::of(&files)?.expect_same(&restored(&host, &url, &snapshot, &files)?)
 }
@@ -65,7 +65,7 @@ fn the_only_copy_outlasts_pushes_while_it_is_away_and_a_purge_says_what_it_keeps
     let (admin, host, (folder, url)) = (cluster.admin().clone(), cluster.host("web")?, in_folder(&cluster));
     let files = source(&cluster, 1, 1)?;
     let snapshot = host.snapshot(&files)?;
-    push(&admin, &url, &["--delay", "0s"])?;
+    push(&admin, &url, &["--delay", "0s", "--yes"])?;
     lose_all(&mut cluster, 1)?;
     let objects = [files_in(&folder.join("packs")), files_in(&folder.join("index"))].concat();
     let away = |number| cluster.path(&format!("away{number}"));
@@ -116,7 +116,7 @@ fn a_mirror_and_its_delay_are_remembered_through_changes_of_the_schedule() -> Re
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, host, (folder, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
     let snapshot = host.snapshot(&source(&cluster, 1, 1)?)?;
-    push(admin, &url, &["--delay", "0s"])?;
+    push(admin, &url, &["--delay", "0s", "--yes"])?;
     // No push is due, so the mirror doesn't hear of this delay.
     admin.json(&["mirror", "schedule", &url, "--delay", "90d"])?;
     assert!(admin.json(&["mirror", "schedule", &url, "--every", "12h"])?["schedule"]["delay"].is_string());
@@ -172,7 +172,7 @@ fn a_purge_says_that_a_lock_keeps_what_the_cluster_had_erased_before_it() -> Res
     admin.run(&["policy", "set", "--lock", "1h"])?.ok()?;
     // The delay that was asked for keeps it anyway.
     push(admin, &url, &["--purge", "--delay", "1min"])?;
-    let purged = admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s"])?;
+    let purged = admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s", "--yes"])?;
     assert!(purged.code == Some(3) && purged.stdout.contains("lock is longer"), "{purged:?}");
     assert_eq!(listed(admin, &url)?, [snapshot]);
     Ok(())

@@ -1,6 +1,7 @@
 //! The second copy, in a folder and in S3.
 
 mod damage;
+mod delays;
 mod disaster;
 mod faults;
 mod forgeries;
@@ -124,7 +125,7 @@ fn repacking_sends_nothing_and_what_is_forgotten_goes_only_after_the_delay() -> 
     let draft = folder.join("packs/00/0000100000000000#1");
     write(&draft, &noise(0, 1 << 20))?;
     fs::File::open(draft)?.set_modified(std::time::UNIX_EPOCH)?;
-    push(admin, &url, &["--delay", "0s"])?;
+    push(admin, &url, &["--delay", "0s", "--yes"])?;
     push(admin, &url, &[])?;
     assert_eq!(listed(&host, &url)?, [second]);
     assert!(bytes_beside_reserve(&folder) < 1_100_000, "{}", bytes_in(&folder));
@@ -192,7 +193,7 @@ fn the_lock_binds_the_mirror_and_a_credential_for_one_folder_is_refused() -> Res
     ];
     admin.run(&add)?.ok()?;
     admin.run(&["policy", "set", "--lock", "1h"])?.ok()?;
-    push(admin, &url, &["--delay", "0s"])?;
+    push(admin, &url, &["--delay", "0s", "--yes"])?;
     admin.run(&["forget", &snapshot])?.ok()?;
     push(admin, &url, &[])?;
     assert_eq!(listed(admin, &url)?, [snapshot]);

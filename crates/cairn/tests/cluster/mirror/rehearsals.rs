@@ -289,13 +289,13 @@ fn a_filled_cluster_gets_the_mirror_only_when_it_is_told_to_and_the_original_can
     let snapshot = host.snapshot(&source(&cluster, 1, 1)?)?;
     let filled = filled_from(&cluster)?;
     let is_refused = |admin: &Client| {
-        let pushed = admin.run(&["mirror", "push", &url, "--anew", "--delay", "0s"])?;
+        let pushed = admin.run(&["mirror", "push", &url, "--anew", "--delay", "0s", "--yes"])?;
         anyhow::Ok(pushed.code == Some(1) && pushed.stderr.contains("--take-over"))
     };
     let is_asked = || anyhow::Ok(filled.admin().run(&["status"])?.stdout.contains("--take-over"));
     filled.admin().run(&["forget", &snapshot])?.ok()?;
     assert!(is_refused(filled.admin())? && is_asked()?);
-    push(filled.admin(), &url, &["--take-over", "--delay", "0s"])?;
+    push(filled.admin(), &url, &["--take-over", "--delay", "0s", "--yes"])?;
     filled.admin().run(&["host", "revoke", "web"])?.ok()?;
     assert!(is_refused(admin)? && !is_asked()?);
     push(admin, &url, &["--take-over"])?;

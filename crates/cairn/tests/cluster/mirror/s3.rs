@@ -30,6 +30,10 @@ pub const TOKEN: &str = "hushed-session/token";
 #[derive(Clone, Copy)]
 pub enum Quirk {
     HangsAtWrites,
+    /// It allows no change of an object's lock, in the words that S3 has for a delete marker.
+    FreezesLocks,
+    /// A gateway answers the question about the bucket's lock with a 404 of its own.
+    HidesLockBehindGateway,
     /// The quirk ends with that.
     RefusesOneProbe,
     /// In its reply to a bulk removal.
@@ -159,6 +163,13 @@ impl Front {
         let verdict = service.call(Request::from_parts(head, body.clone().into())).await.unwrap();
         let Some(days) = self.lock_days.lock().filter(|_| verdict.status() == 501) else { return verdict };
         let (mut locks, reply) = (self.locks.lock(), |body: String| Response::new(body.into()));
+        match *self.quirk.lock() {
+            Some(Quirk::FreezesLocks) if is_write => return refusal(405, "MethodNotAllowed", ""),
+            Some(Quirk::HidesLockBehindGateway) if path == "/offsite" => {
+                return Response::builder().status(404).body("no route".to_owned().into()).unwrap();
+            }
+            _ => {}
+        }
         if path == "/offsite" && self.hides_lock.load(Relaxed) {
             return refusal(403, "AccessDenied", "");
         }

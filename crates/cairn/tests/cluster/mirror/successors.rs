@@ -64,7 +64,7 @@ fn a_successor_expires_no_snapshot_that_it_never_had_unless_it_is_told_to() -> R
     let first = host.snapshot(&files)?;
     push(admin, &near, &[])?;
     let later = host.snapshot(&files)?;
-    push(admin, &far, &["--delay", "0s"])?;
+    push(admin, &far, &["--delay", "0s", "--yes"])?;
     let new = made_for(&near, admin)?;
     new.admin().run(&["mirror", "fill", &near])?.ok()?;
     new.admin().run(&["forget", &first])?.ok()?;
@@ -93,7 +93,7 @@ fn a_cluster_whose_fill_cannot_end_yet_pushes_and_lets_nothing_expire() -> Resul
     assert_eq!(new.admin().run(&["mirror", "fill", &url])?.code, Some(1));
     new.admin().run(&["forget", &damaged])?.ok()?;
     let later = new.host("db")?.snapshot(&source(&cluster, 3, 1)?)?;
-    assert!(push(new.admin(), &url, &["--delay", "0s", "--take-over"])?["held_back"].is_string());
+    assert!(push(new.admin(), &url, &["--delay", "0s", "--yes", "--take-over"])?["held_back"].is_string());
     assert_eq!(listed(admin, &url)?, [&*damaged, &sound, &later]);
     new.admin().run(&["mirror", "fill", &url])?.ok()?;
     push(new.admin(), &url, &[])?;
@@ -125,7 +125,7 @@ fn what_a_fill_has_copied_is_charged_though_its_first_snapshot_has_gone() -> Res
     let (admin, host, (_, url)) = (cluster.admin(), cluster.host("web")?, in_folder(&cluster));
     let files = source(&cluster, 1, 3)?;
     let first = host.snapshot(&files)?;
-    push(admin, &url, &["--delay", "0s"])?;
+    push(admin, &url, &["--delay", "0s", "--yes"])?;
     fs::remove_file(files.join("0"))?;
     host.snapshot(&files)?;
     admin.run(&["forget", &first])?.ok()?;
@@ -188,7 +188,7 @@ fn a_successor_does_not_cut_short_the_lock_of_a_forgotten_snapshot_that_it_never
     push(admin, &near, &[])?;
     admin.run(&["policy", "set", "--lock", "1h"])?.ok()?;
     let locked = host.snapshot(&source(&cluster, 1, 1)?)?;
-    push(admin, &far, &["--delay", "0s"])?;
+    push(admin, &far, &["--delay", "0s", "--yes"])?;
     admin.run(&["forget", &locked])?.ok()?;
     push(admin, &far, &[])?;
     let new = made_for(&near, admin)?;
@@ -207,7 +207,7 @@ fn a_ledger_that_went_back_lets_no_later_snapshot_expire() -> Result<()> {
     assert!(std::process::Command::new("cp").arg("-a").args([&data, &image]).status()?.success());
     cluster.restart(0)?;
     let later = host.snapshot(&source(&cluster, 1, 1)?)?;
-    push(&admin, &url, &["--delay", "0s"])?;
+    push(&admin, &url, &["--delay", "0s", "--yes"])?;
     cluster.kill(0)?;
     fs::remove_dir_all(&data)?;
     fs::rename(&image, &data)?;

@@ -108,16 +108,18 @@ impl Locks {
         })
     }
 
-    /// A proxy may put its own page in place of the 404 that says there is no lock. That counts if it comes again once the
-    /// `server_answers`. Should it be wrong, the push claims no lock, and the next extends them all.
+    /// A proxy may put its own page in place of the 404 that says there is no lock. If that comes again once the
+    /// `server_answers`, it counts as a refusal to say, which matters only for a lock that pushes have kept up.
     pub async fn of_bucket(&self, server_answers: impl Future<Output = bool>) -> Result<Option<ObjectLock>> {
         let ask = || self.exchange(Method::GET, "?object-lock", String::new());
         let mut answer = ask().await?;
         if is_foreign(&answer) && server_answers.await {
             answer = ask().await?;
-            if is_foreign(&answer) {
-                return Ok(None);
-            }
+            ensure!(
+                !is_foreign(&answer),
+                Denied,
+                "a gateway's 404 hides whether the bucket has an object lock"
+            );
         }
         default_retention(&self.unless_passing(answer)?)
     }
@@ -152,9 +154,8 @@ impl Locks {
         if status.is_success() && (refusal.to_lowercase().contains("<html") || refusal.contains("<Error>")) {
             return Err(self.outage(&format!("{status}, with a page in place of a confirmation")));
         }
-        // An object that was removed is a delete marker, which allows no such method.
-        let is_done = status.is_success()
-            || matches!(element(&refusal, "Code"), Some("NoSuchKey" | "NoSuchVersion" | "MethodNotAllowed"));
+        let is_done =
+            status.is_success() || matches!(element(&refusal, "Code"), Some("NoSuchKey" | "NoSuchVersion"));
         Ok((!is_done).then(|| format!("{status} {}", self.errors.without_secrets(&refusal))))
     }
 

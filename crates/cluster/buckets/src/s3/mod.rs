@@ -418,7 +418,15 @@ impl Bucket for S3 {
     }
 
     fn lock_until(&self, name: String, lock: ObjectLock, until: Timestamp) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async move { self.locks.extend(&format!("{}{name}", self.prefix), lock, until).await })
+        Box::pin(async move {
+            match self.locks.extend(&format!("{}{name}", self.prefix), lock, until).await {
+                // An object that was removed is a delete marker, which allows no such request.
+                Err(error) if error.is(ErrorKind::Denied) && matches!(self.len(name).await, Ok(None)) => {
+                    Ok(())
+                }
+                extended => extended,
+            }
+        })
     }
 
     fn remove(&self, names: Vec<String>) -> BoxFuture<'_, Result<()>> {

@@ -11,8 +11,8 @@ use std::{
 };
 
 use cairn_core::{
-    Context, ErrorKind, IdRange, LedgerId, Level, NodeId, ObjectId, Position, Result, SegmentRef, Timestamp,
-    ensure, error,
+    Context, ErrorKind, IdRange, LedgerId, Level, NodeId, ObjectId, Position, Result, SegmentRef, SnapshotId,
+    Timestamp, ensure, error,
 };
 use cairn_index::MAX_SEGMENT_ENTRIES;
 use cairn_ledger::{Command, Horizon, KnownMirror, Ledger, Pushed, Replica, Role, View};
@@ -28,6 +28,7 @@ use tokio::{sync::watch, time::timeout};
 use super::{
     Options, Phase, Progress,
     compare::{Absorb, Compare, NEW, OLD, ReportNeeds},
+    delay::ids_in,
     identity,
     job::{Connect, Headers, Load, Pushing, ReadHeaders, Terms, WriteLayer},
     listing::Listing,
@@ -55,6 +56,7 @@ const LONGEST_SENDING: Duration = Duration::from_secs(2 * 24 * 3600);
 const MAX_FAILED_SENDINGS: usize = 3;
 /// The largest of so many is tried for whether it can be read.
 const OLDEST_PACKS: usize = 128;
+const SNAPSHOTS_NAMED: usize = 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Aim {
@@ -145,19 +147,22 @@ impl Attempt<'_> {
         } else {
             self.check_has_had_all(&old, &old_snapshots, &self.ledger()?)?;
         }
-        let (age, delay, clock, listing, is_recovering, copying_since) = {
+        let age = {
             let ledger = self.ledger()?;
-            let (age, is_recovering) = (ledger.age(), ledger.recovery().is_some());
-            // Collection may retire a writer's packs while they are being sent.
-            ledger.add_uploaders(&mut uploaders);
-            let passed = old_age.filter(|_| old.ledger == ledger.id()).map(|old| old.until(age));
+            let passed = old_age.filter(|_| old.ledger == ledger.id()).map(|old| old.until(ledger.age()));
             let redate = |date: &mut Timestamp| {
                 *date = rules::redate(*date, old.time, passed.unwrap_or_default(), now)
             };
             old_snapshots.iter_mut().flat_map(|row| &mut row.forgotten).for_each(redate);
             old_packs.iter_mut().flat_map(|row| &mut row.unneeded).for_each(redate);
-            let delay =
-                options.delay.unwrap_or(old.delay.max(ledger.known_mirror(&url).delay.unwrap_or_default()));
+            ledger.age()
+        };
+        let delay = self.settle_delay(&old, &old_snapshots, now).await?;
+        let (clock, listing, is_recovering, copying_since) = {
+            let ledger = self.ledger()?;
+            let is_recovering = ledger.recovery().is_some();
+            // Collection may retire a writer's packs while they are being sent.
+            ledger.add_uploaders(&mut uploaders);
             let keeps_all = is_recovering || aim == Aim::Revise;
             let clock = Clock {
                 now,
@@ -174,7 +179,7 @@ impl Attempt<'_> {
             }
             let listing = Listing::of(&ledger, &view, &old_snapshots, clock, aim)?;
             listing.renumber_hosts(&ledger, &mut old_snapshots);
-            (age, delay, clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
+            (clock, listing, is_recovering, ledger.collection().map(|round| round.collector))
         };
         let mut revised = BTreeSet::new();
         if let Some(revising) = &options.revising {
@@ -316,7 +321,14 @@ impl Attempt<'_> {
         index.retain(|layer| !layer.is_empty());
         cluster.env.step("mirror.indexed").await;
         let Listing { rows, new, protected, left_out } = listing;
+        let (had, had_listed) =
+            (ids_in(&old_snapshots), ids_in(old_snapshots.iter().filter(|row| row.forgotten.is_none())));
         let mut snapshots = clock.snapshots(old_snapshots, rows, |id| protected.contains_key(&id));
+        let dropped = had.difference(&ids_in(&snapshots)).count() as u64;
+        // The other cluster may have undeleted them since this one let them go.
+        let is_unlisted =
+            |id: &SnapshotId| owner != Owner::ThisCluster && !replica.read().snapshots().is_listed(*id);
+        let unlisted = Vec::from_iter(had_listed.into_iter().filter(is_unlisted));
         if aim == Aim::Revise {
             crate::revised::supersede(&mut snapshots, &revised, now);
         }
@@ -355,6 +367,7 @@ impl Attempt<'_> {
             Stale,
             "objects of this push have vanished from the mirror"
         );
+        self.check_is_still(delay)?;
         site.commit(&manifest).await?;
         self.take_in_late_note(number, &snapshots).await?;
         if options.take_over {
@@ -378,6 +391,8 @@ impl Attempt<'_> {
             (progress.phase, progress.manifest) = (Phase::Sweeping, number);
             (progress.snapshots, progress.snapshots_added) = (count, new.len() as u64);
             (progress.snapshots_left_out, progress.bytes_sent) = (left_out, bytes_sent);
+            (progress.snapshots_dropped, progress.snapshots_unlisted) = (dropped, unlisted.len() as u64);
+            progress.first_unlisted = unlisted.into_iter().take(SNAPSHOTS_NAMED).collect();
             progress.bytes_stored = stored.map(u64::from).sum();
             progress.held_back = held_back.map(Into::into);
         });

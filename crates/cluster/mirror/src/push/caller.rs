@@ -30,13 +30,28 @@ pub struct Options {
     pub is_namesake: bool,
     #[serde(default)]
     pub revising: Option<super::erasures::Revising>,
+    /// The admin agrees to lose the snapshots that a shorter `delay` drops.
+    #[serde(default)]
+    pub may_drop: bool,
 }
 
 impl Options {
     /// A plain push, with the leader's keys.
     pub fn to(address: Address) -> Self {
-        let (access, delay, bytes_per_second, purge, anew, take_over, is_namesake) = Default::default();
-        Self { address, access, delay, bytes_per_second, purge, anew, take_over, is_namesake, revising: None }
+        let (access, delay, bytes_per_second, purge, anew, take_over, is_namesake, may_drop) =
+            Default::default();
+        Self {
+            address,
+            access,
+            delay,
+            bytes_per_second,
+            purge,
+            anew,
+            take_over,
+            is_namesake,
+            revising: None,
+            may_drop,
+        }
     }
 
     /// What the ledger knows the mirror by.
@@ -96,6 +111,17 @@ pub struct Progress {
     /// After a push that only revises, the host's snapshots that the cluster no longer has, and so can't revise.
     #[serde(default)]
     pub only_in_mirror: BTreeSet<SnapshotId>,
+    /// Their delay was over.
+    #[serde(default)]
+    pub snapshots_dropped: u64,
+    /// After a take-over, those that the mirror listed and this cluster doesn't, and the first of their ids.
+    #[serde(default)]
+    pub snapshots_unlisted: u64,
+    #[serde(default)]
+    pub first_unlisted: Vec<SnapshotId>,
+    /// Why the last attempt failed, while the push tries again.
+    #[serde(default)]
+    pub interruption: Option<String>,
 }
 
 /// Starts a push, or asks after the one that has this ticket.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_core::{ChunkId, Result, SnapshotId, Timestamp, ensure};
+use cairn_core::{ChunkId, HostId, Result, SnapshotId, Timestamp, ensure};
 use cairn_format::snapshot::SnapshotRecord;
 use cairn_ledger::{Forgotten, Ledger, Snapshot, View, Wholeness};
 
@@ -19,7 +19,7 @@ pub struct Listing {
     pub rows: BTreeMap<SnapshotId, SnapshotRow>,
     /// Those that the mirror doesn't have, not even as forgotten.
     pub new: BTreeSet<SnapshotId>,
-    /// The roots of those whose delay is over, but that are locked or held in the cluster's trash. Until then their date
+    /// The roots of those whose delay is over, but that are held, or locked in the cluster's trash. Until then their date
     /// keeps their packs.
     pub protected: BTreeMap<SnapshotId, ChunkId>,
     pub left_out: u64,
@@ -66,8 +66,16 @@ impl Listing {
                 }
             }
         }
-        let is_protected =
-            |it: &Forgotten| ledger.age() < it.locked_until || ledger.holds().on(&it.snapshot).is_some();
+        // A hold also covers what only the mirror still has.
+        let numbers = listing.new_numbers(ledger, rows);
+        for row in rows.iter().filter(|row| is_due(row) && !ledger.holds().0.is_empty()) {
+            let host = numbers.get(&row.host).copied().unwrap_or(row.host);
+            let is_held = ledger.holds().on(&Snapshot { host, ..row.clone().into() }).is_some();
+            if is_held && !listing.marks(row.record.digest()) {
+                listing.protect(&row.record);
+            }
+        }
+        let is_protected = |it: &Forgotten| is_protected(ledger, it);
         let mut unsent = Vec::new();
         for forgotten in ledger.snapshots().forgotten() {
             let record = &forgotten.snapshot.record;
@@ -130,12 +138,15 @@ impl Listing {
     /// A recovery without a ledger may have given a host another number. The rows that only the mirror has follow the listed ones
     /// that had the same number, or their host couldn't find them.
     pub fn renumber_hosts(&self, ledger: &Ledger, old: &mut [SnapshotRow]) {
-        let unknown = old.iter().filter(|row| ledger.hosts().get(row.host).is_none());
-        let numbers: BTreeMap<_, _> =
-            unknown.filter_map(|row| Some((row.host, self.rows.get(&row.record.digest())?.host))).collect();
+        let numbers = self.new_numbers(ledger, old);
         for row in old {
             row.host = numbers.get(&row.host).copied().unwrap_or(row.host);
         }
+    }
+
+    fn new_numbers(&self, ledger: &Ledger, old: &[SnapshotRow]) -> BTreeMap<HostId, HostId> {
+        let unknown = old.iter().filter(|row| ledger.hosts().get(row.host).is_none());
+        unknown.filter_map(|row| Some((row.host, self.rows.get(&row.record.digest())?.host))).collect()
     }
 
     pub fn roots(&self, are_new: bool) -> Vec<(SnapshotId, ChunkId)> {
@@ -143,6 +154,10 @@ impl Listing {
         let all = listed.chain(self.protected.iter().map(|(id, root)| (*id, *root)));
         all.filter(|(id, _)| self.new.contains(id) == are_new).collect()
     }
+}
+
+pub fn is_protected(ledger: &Ledger, forgotten: &Forgotten) -> bool {
+    ledger.age() < forgotten.locked_until || ledger.holds().on(&forgotten.snapshot).is_some()
 }
 
 fn row_of(snapshot: &Snapshot, forgotten: Option<Timestamp>) -> SnapshotRow {
@@ -153,7 +168,7 @@ fn row_of(snapshot: &Snapshot, forgotten: Option<Timestamp>) -> SnapshotRow {
 fn the_version_that_hides_an_erased_path_stays_as_long_as_an_earlier_one() {
     use std::time::Duration;
 
-    use cairn_core::{HostId, SourceId, WriterId};
+    use cairn_core::{SourceId, WriterId};
     use cairn_format::{
         chunk::ChunkRef,
         keys::{HostKeys, Key},

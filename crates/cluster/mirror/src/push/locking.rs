@@ -26,7 +26,7 @@ pub async fn renew(
         Err(error) if error.is(ErrorKind::Denied) => {
             let notes = site.list_all(Name::LOCKED).await?;
             let is_relied_on = matches!(notes.iter().max(), Some(&Name::Locked(_, until)) if until > now);
-            let advice = || "earlier pushes have renewed it, so allow s3:GetBucketObjectLockConfiguration";
+            let advice = || "earlier pushes have renewed it, so allow s3:GetBucketObjectLockConfiguration, also at any gateway";
             return if is_relied_on { Err(error).context(advice) } else { Ok(None) };
         }
         lock => lock?,

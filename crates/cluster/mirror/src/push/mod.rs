@@ -13,6 +13,7 @@
 mod attempt;
 mod caller;
 mod compare;
+mod delay;
 mod erasures;
 mod identity;
 mod job;

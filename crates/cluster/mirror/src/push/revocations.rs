@@ -2,7 +2,7 @@
 //!
 //! A push may take days, so the word goes in a note of its own, which the next push removes.
 
-use cairn_core::{Result, error};
+use cairn_core::{Result, ensure};
 use cairn_env::wire;
 use cairn_ledger::{Command, LOST_LEDGER_HOLD, Ledger, Remnant, leader_rpc};
 use cairn_ledger_client::LedgerClient;
@@ -34,16 +34,15 @@ impl Pusher {
     /// `name` is what the ledger knows the mirror by.
     pub(super) async fn tell(&self, name: &str, lent: Option<Access>) -> Result<()> {
         let (site, _) = self.open_known(name, lent).await?;
-        let lacks_pushes = || error!(NotFound, "it has no manifest, so it may not be mounted");
-        let Some(manifest) = site.newest().await? else {
-            // Its first push may have failed just before the commit.
-            return if self.replica.read().known_mirror(name).manifest == 0 {
-                Ok(())
-            } else {
-                Err(lacks_pushes())
-            };
-        };
+        let newest = site.newest().await?;
+        // Without a manifest, its first push has copied the hosts already, and may be about to commit.
+        ensure!(
+            newest.is_some() || self.replica.read().known_mirror(name).manifest == 0,
+            NotFound,
+            "it has no manifest, so it may not be mounted"
+        );
         let owner_at = |manifest| Owner::of(&site, manifest, &self.replica, self.founding);
+        let manifest = newest.unwrap_or_default();
         match owner_at(&manifest).await? {
             // No fill from it knows this cluster's credentials.
             Owner::Stranger => return Ok(()),

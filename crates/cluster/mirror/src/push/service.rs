@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, LedgerId, Principal, Result, error};
+use cairn_core::{ErrorCode, ErrorKind, LedgerId, Principal, Result, error};
 use cairn_env::{Backoff, Disk, Router};
 use cairn_ledger::{Command, Ledger, MirrorSchedule, Replica};
 use cairn_mark::{Enlistment, Steps, Worker};
@@ -250,7 +250,6 @@ impl Pusher {
             options.access = self.open_known(&url, options.access.take()).await?.1;
         }
         if let Some(schedule) = self.replica.read().mirroring().schedule_of(&url) {
-            options.delay = options.delay.or(schedule.delay);
             options.bytes_per_second = options.bytes_per_second.or(schedule.bytes_per_second);
         }
         let least_manifest = if options.anew { 0 } else { known.manifest };
@@ -263,6 +262,8 @@ impl Pusher {
                 let Progress { manifest, snapshots, bytes_sent, .. } = *progress.borrow();
                 tracing::info!(url, manifest, snapshots, bytes_sent, "pushed to the mirror");
             }
+            // The admin has been asked, and nothing is wrong with the mirror.
+            Err(error) if error.code == ErrorCode::NotConfirmed => {}
             // Only a whole push would clear the failure.
             Err(error) if options.revising.is_some() => {
                 tracing::warn!(url, %error, "can't revise the mirror")
@@ -315,7 +316,9 @@ impl Pusher {
         let (mut backoff, aim) = (BACKOFF, if options.revising.is_some() { Aim::Revise } else { Aim::Send });
         let mut can_make_room = true;
         loop {
-            progress.send_replace(Progress::default());
+            progress.send_modify(|it| {
+                *it = Progress { interruption: it.interruption.take(), ..Progress::default() }
+            });
             site.patience.start_anew();
             let Err(error) = attempt.run(&mut enlistment, aim).await else { return Ok(()) };
             let Progress { phase, bytes_to_send, .. } = *progress.borrow();
@@ -354,6 +357,9 @@ impl Pusher {
                 return Err(error);
             }
             tracing::warn!(%error, "the push to the mirror was interrupted, and tries again");
+            if !error.is(ErrorKind::Stale) {
+                progress.send_modify(|progress| progress.interruption = Some(error.message));
+            }
             backoff.wait().await;
         }
     }

@@ -126,7 +126,8 @@ impl Revised {
                     false => doubt.as_deref().unwrap_or_default(),
                 };
                 let reason = format!(
-                    "only the mirror {name} has it{doubt}; it goes when the mirror's delay ends, or with a purge of the mirror"
+                    "only the mirror {name} has it{doubt}; it goes when the mirror's delay ends, and a shorter delay would \
+                     drop every host's forgotten snapshots there"
                 );
                 Unfinished { id, reason }
             };

@@ -179,6 +179,7 @@ fn options() -> Options {
         take_over: false,
         is_namesake: false,
         revising: None,
+        may_drop: true,
     }
 }
 

@@ -32,6 +32,7 @@ fn worn_packs_are_not_read_back_whatever_else_their_round_could_retire() {
                 take_over: false,
                 is_namesake: false,
                 revising: None,
+                may_drop: true,
             };
             let push = async || cairn_mirror::push::push(ledger, options.clone(), |_| {}).await.unwrap();
             let tree = |hour: u64| Tree::of((0..=hour).flat_map(|file| [file * 16, file * 16 + 8]));
