@@ -151,6 +151,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Consolidation is falling behind.
+      - alert: CairnCollectionWaits
+        expr: max(cairn_list_in_doubt) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: A silent node may know of newer snapshots, so collection frees nothing. See `cairn status`.
       - alert: CairnCollectionOverdue
         expr: time() - max(cairn_last_collection_timestamp_seconds) > 7 * 86400
         for: 1h

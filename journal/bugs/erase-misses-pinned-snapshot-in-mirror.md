@@ -10,4 +10,4 @@ This is also `erase-misses-snapshot-of-doubted-list`.
 
 **Fix.** Only listed and forgotten snapshots count as revised, so the others are searched in the mirror. An erasure from a doubted list goes ahead, and exits with 3.
 
-**Tests.** `an_erasure_names_a_snapshot_of_the_mirror_that_only_a_reader_keeps_in_the_cluster`, and the test of `gc-in-doubt-erases-dropped-backups-data`.
+**Tests.** `an_erasure_names_a_snapshot_of_the_mirror_that_only_a_reader_keeps_in_the_cluster` and `an_erasure_from_a_list_in_doubt_is_incomplete`.

@@ -73,6 +73,18 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: Nodes came back with old disks, so no backup can run. Run `cairn recover`.
+  - name: collection waits for a silent node
+    interval: 1m
+    input_series:
+      - { series: 'cairn_list_in_doubt', values: 0x9 1x70 }
+    alert_rule_test:
+      - { eval_time: 30m, alertname: CairnCollectionWaits, exp_alerts: [] }
+      - eval_time: 75m
+        alertname: CairnCollectionWaits
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: A silent node may know of newer snapshots, so collection frees nothing. See `cairn status`.
   - name: a node stops answering
     interval: 1m
     input_series:

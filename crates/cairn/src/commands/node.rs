@@ -86,6 +86,8 @@ enum Action {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Give up the snapshots that only a silent node may know of, so that listings and collection stop waiting for it (admin only)
+    GiveUp { name: String },
     /// Rebuild the shards of a site that is away on the other nodes. Its nodes stay members (admin only)
     Rebuild {
         /// The outer level of those nodes' domain
@@ -141,6 +143,12 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
             })?
         }
         Some(Action::Drain { name, consent, .. }) => drain(context, &name, &consent).await?,
+        Some(Action::GiveUp { name }) => {
+            let reply = nodes::give_up(context, &name).await?;
+            context.print(&reply, || {
+                format!("listings and collection no longer wait for {name}, which stays a member")
+            })?
+        }
         Some(Action::Rebuild { site }) => {
             let reply = nodes::rebuild_site(context, &site).await?;
             context.print(&reply, || {

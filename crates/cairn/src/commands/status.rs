@@ -36,6 +36,7 @@ fn label(concern: Concern) -> Option<&'static str> {
         Concern::Filling => "FILLING",
         Concern::Recovering => "RECOVERING",
         Concern::TooFewNodes => "FEW NODES",
+        Concern::ListInDoubt => "IN DOUBT",
         Concern::LedgerDiffers => "DIFFERS",
         Concern::Redundancy | Concern::NoRedundancy => "Redundancy",
         Concern::LedgerMargin | Concern::MoreWaiting => "",

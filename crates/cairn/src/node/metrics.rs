@@ -263,6 +263,11 @@ impl Metrics {
         }
         gauge("level", "The format level that nodes may write", status.map.level.0.into());
         gauge("client_level", "The format level that hosts may write", status.map.client_level.0.into());
+        gauge(
+            "list_in_doubt",
+            "Whether collection waits for a silent node",
+            (!status.may_know_more.is_empty()).into(),
+        );
         gauge("epoch", "The epoch", summary.epoch.0);
         gauge("snapshots", "Snapshots", summary.snapshots);
         gauge("snapshot_bytes", "Bytes of all snapshots, before deduplication", summary.snapshot_bytes);

@@ -5,6 +5,7 @@ use cairn_core::{Build, Level, Principal, Result, ensure};
 use cairn_ledger::{
     Command, Ledger, RevisedSnapshot, Role,
     messages::{LeaderRpc, ToLeader},
+    successors::check_list_is_whole,
 };
 
 use crate::LedgerService;
@@ -32,6 +33,9 @@ impl LedgerService {
         check_build(&self.replica.read(), peer, build, command)?;
         if command.leads_to_deletion() {
             self.check_no_divergence(peer)?;
+        }
+        if matches!(command, Command::Retire { .. }) {
+            check_list_is_whole(&self.lasting_unheard_witnesses().await?)?;
         }
         Ok(())
     }

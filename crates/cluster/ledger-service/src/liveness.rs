@@ -44,6 +44,8 @@ pub struct Liveness {
     pub contended: BTreeSet<WriterId>,
     /// The closed writers whose salvage a backup has waited for in vain. It may take until a dead node returns.
     pub stuck_salvages: BTreeSet<WriterId>,
+    /// The silent nodes that the admin is giving up, and until when the others are told so.
+    pub given_up: BTreeMap<NodeId, Instant>,
     pub queue: Queue,
     pub judge: Judge,
 }

@@ -72,6 +72,7 @@ impl LedgerService {
         self.on_leader(router, Self::is_current);
         self.on_leader(router, Self::which_are_silent);
         self.on_leader(router, Self::who_may_know_more);
+        self.on_leader(router, Self::give_up_on);
         self.on_leader(router, Self::query::<cairn_ledger::keeping::MayHaveBeenForgotten>);
         self.on_leader(router, Self::report_reach);
         self.on_leader(router, Self::heartbeat);
@@ -407,6 +408,7 @@ impl LedgerService {
         let voters = voters.nodes().collect();
         summary.collecting |= self.replica.is_collecting();
         summary.waiting_backups = self.liveness.lock().queue.count() as u64;
+        let may_know_more = self.names_of_unheard_witnesses();
         let liveness = self.liveness.lock();
         let latest = |node: &cairn_ledger::Node| {
             Some((node.id, liveness.recent_report(node.id, REPORT_LIFE)?.clone()))
@@ -427,6 +429,7 @@ impl LedgerService {
             broken_paths: Vec::new(),
             cut_off_hosts: Default::default(),
             claimed_bytes: ledger.harmful_loss().map_or(0, |_| self.replica.claimed_bytes()),
+            may_know_more,
         }
     }
 }

@@ -2,13 +2,16 @@
 //!
 //! Most of the members have applied whatever was confirmed. Nobody else knows of it if those are all silent, or have restarted
 //! with old disks. No node can tell whether its disk is old, and work must go on as after a power cut. So the list of
-//! snapshots is in doubt until the silent nodes are back, when they either agree or halt the ledger.
+//! snapshots is in doubt until the silent nodes are back, when they either agree or halt the ledger, or until the admin
+//! gives them up. Meanwhile no pack is retired.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{NodeId, Position, Principal, Result, ensure};
 use cairn_ledger::{
-    Counting, Electorate, NodeState, leader_rpc, messages::ToLeader, successors::WhoMayKnowMore,
+    Counting, Electorate, NodeState, leader_rpc,
+    messages::{NodeReport, ToLeader},
+    successors::{GiveUpOn, WhoMayKnowMore},
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +20,7 @@ use crate::{LedgerService, REPORT_INTERVAL, majority::PATIENCE_WITH_THE_DOWN, re
 
 /// A node may stay dead for months, and every other node then goes on asking after it.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const GIVING_UP_PATIENCE: Duration = Duration::from_secs(20);
 const RECOUNT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Asks which of these members don't follow the leader now.
@@ -27,8 +31,10 @@ leader_rpc!(WhichAreSilent, "ledger.which_are_silent", Nodes, Vec<NodeId>);
 impl LedgerService {
     /// Call it once the node has caught up, and before its first report.
     pub(crate) fn note_all_unmet(&self) {
-        let members = self.electorate().1.nodes.keys().copied().collect();
-        self.replica.report(|report| report.unmet = members);
+        let members = Vec::from_iter(self.electorate().1.nodes.keys().copied());
+        self.replica.report(|report| {
+            (report.last_member_at_start, report.unmet) = (members.last().copied(), members)
+        });
     }
 
     /// Ends once each member has followed a leader during this process's life, or has left.
@@ -58,7 +64,34 @@ impl LedgerService {
     ) -> Result<Vec<NodeId>> {
         let (_, electorate) = self.electorate();
         nodes.retain(|&node| electorate.nodes.contains_key(&node) && !self.follows(node));
+        let liveness = self.liveness.lock();
+        nodes.retain(|node| liveness.given_up.get(node).is_none_or(|until| *until < Instant::now()));
         Ok(nodes)
+    }
+
+    /// The nodes are told that they have met it, so the next leader needn't know of this.
+    pub(crate) async fn give_up_on(self: Arc<Self>, _: Principal, GiveUpOn(node): GiveUpOn) -> Result<()> {
+        let until = Instant::now() + GIVING_UP_PATIENCE;
+        self.liveness.lock().given_up.insert(node, until);
+        let awaits_it = |other: &NodeId| self.follows(*other) && self.unmet_by(*other).0.contains(&node);
+        // A new leader has yet to hear the nodes' reports.
+        sleep(PATIENCE_WITH_THE_DOWN).await;
+        while self.electorate().1.nodes.keys().any(awaits_it) {
+            ensure!(Instant::now() < until, Unavailable, "some nodes have yet to hear of it");
+            sleep(RECOUNT_PAUSE).await;
+        }
+        self.liveness.lock().given_up.remove(&node);
+        ensure!(self.status().leading.is_some(), Unavailable, "the ledger's leader has changed");
+        Ok(())
+    }
+
+    /// The members that this one hasn't met since it started, and the newest member then.
+    fn unmet_by(&self, node: NodeId) -> (Vec<NodeId>, Option<NodeId>) {
+        let of = |report: &NodeReport| (report.unmet.clone(), report.last_member_at_start);
+        match node == self.settings.node {
+            true => self.replica.report(|report| of(report)),
+            false => self.liveness.lock().last_report(node).map(of).unwrap_or_default(),
+        }
     }
 
     /// A node that a recovery has sealed acknowledges nothing.
@@ -68,12 +101,16 @@ impl LedgerService {
             || liveness.report(node, REPORT_LIFE).is_some_and(|report| report.acknowledged > Position(0))
     }
 
-    /// It waits a little before it names any, since a new leader has yet to hear the nodes' reports.
     pub(crate) async fn who_may_know_more(
         self: Arc<Self>,
         _: Principal,
         _: WhoMayKnowMore,
     ) -> Result<Vec<String>> {
+        self.lasting_unheard_witnesses().await
+    }
+
+    /// It waits a little before it names any, since a new leader has yet to hear the nodes' reports.
+    pub(crate) async fn lasting_unheard_witnesses(&self) -> Result<Vec<String>> {
         let began = Instant::now();
         loop {
             let names = self.names_of_unheard_witnesses();
@@ -85,7 +122,7 @@ impl LedgerService {
         }
     }
 
-    fn names_of_unheard_witnesses(&self) -> Vec<String> {
+    pub(crate) fn names_of_unheard_witnesses(&self) -> Vec<String> {
         let (_, electorate) = self.electorate();
         let (following, mut silent): (BTreeSet<_>, BTreeSet<_>) =
             electorate.nodes.keys().partition(|&&node| self.follows(node));
@@ -95,13 +132,22 @@ impl LedgerService {
         if silent.is_empty() {
             return Vec::new();
         }
-        let unmet_by = |node: NodeId| match node == self.settings.node {
-            true => self.replica.report(|report| report.unmet.clone()),
-            false => self.liveness.lock().last_report(node).map(|it| it.unmet.clone()).unwrap_or_default(),
+        let (mut restarted, mut last_members) = (Vec::new(), BTreeSet::new());
+        for node in following {
+            let (unmet, last_member) = self.unmet_by(node);
+            if unmet.iter().any(|other| silent.contains(other)) {
+                restarted.push(node);
+                last_members.insert(last_member);
+            }
+        }
+        let were_most = |last_member: Option<NodeId>| {
+            let mut then = Electorate::clone(&electorate);
+            then.nodes.retain(|&node, _| last_member.is_none_or(|last| node <= last));
+            let restarted =
+                Vec::from_iter(restarted.iter().copied().filter(|it| then.nodes.contains_key(it)));
+            are_most_with_two_of(&then, &silent, &restarted)
         };
-        let has_restarted = |node: &NodeId| unmet_by(*node).iter().any(|other| silent.contains(other));
-        let restarted = Vec::from_iter(following.into_iter().filter(has_restarted));
-        if restarted.is_empty() || !are_most_with_two_of(&electorate, &silent, &restarted) {
+        if !last_members.into_iter().any(were_most) {
             return Vec::new();
         }
         electorate.names_of_others(|node| !silent.contains(&node)).into_iter().map(Into::into).collect()

@@ -348,6 +348,9 @@ pub struct Status {
     /// The room that is kept from backups for copies of what is left of lost packs, without parity.
     #[serde(default)]
     pub claimed_bytes: u64,
+    /// See [`crate::successors::WhoMayKnowMore`]. A new leader may name some for a moment.
+    #[serde(default)]
+    pub may_know_more: Vec<String>,
 }
 
 /// Fields go by their place, so a new one must come last.

@@ -52,6 +52,9 @@ pub struct NodeReport {
     /// The members that no leader has heard from since this node started. If its disk is old, they may have what it has forgotten.
     #[serde(default)]
     pub unmet: Vec<NodeId>,
+    /// The newest member when this node started. A later one can have witnessed nothing that this node may have forgotten.
+    #[serde(default)]
+    pub last_member_at_start: Option<NodeId>,
 }
 
 /// One of a node's folders for shards. The ledger itself knows nothing of them.

@@ -25,6 +25,26 @@ crate::leader_rpc!(IsCurrent, "ledger.is_current", Members, bool);
 pub struct WhoMayKnowMore;
 crate::leader_rpc!(WhoMayKnowMore, "ledger.who_may_know_more", Members, Vec<String>);
 
+/// Gives up what only this silent member may know. That holds until nodes restart without it again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GiveUpOn(pub NodeId);
+crate::leader_rpc!(GiveUpOn, "ledger.give_up_on", Admin, ());
+
+/// Refuses to delete while the list of snapshots may lack some that need the data. `silent` is [`WhoMayKnowMore`]'s answer.
+pub fn check_list_is_whole(silent: &[String]) -> cairn_core::Result<()> {
+    cairn_core::ensure!(silent.is_empty(), Invalid, "collection waits, since {}", describe_doubt(silent));
+    Ok(())
+}
+
+/// With the step that ends it.
+pub fn describe_doubt(silent: &[String]) -> String {
+    format!(
+        "nodes have restarted without hearing from {}, so if their disks were put back to older copies, newer snapshots may be \
+         missing; start each node that is down, or run `cairn node give-up NAME` if no disk was put back or the node is gone for good",
+        silent.join(", ")
+    )
+}
+
 /// What a node tells a recovery of its part in a ledger.
 #[derive(Serialize, Deserialize)]
 pub struct Membership {

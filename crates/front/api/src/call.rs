@@ -14,7 +14,7 @@ use cairn_ledger::{
     LOST_LEDGER_HOLD,
     keeping::MayHaveBeenForgotten,
     messages::LeaderRpc,
-    successors::{IsCurrent, WhoMayKnowMore},
+    successors::{IsCurrent, WhoMayKnowMore, describe_doubt},
 };
 use cairn_ledger_client::LedgerClient;
 use cairn_reader::Cluster;
@@ -94,14 +94,7 @@ impl Call {
             );
         }
         if is_current && !silent.is_empty() && !self.doubts.has_gone_back.swap(true, Relaxed) {
-            self.warn(
-                Topic::StaleList,
-                format!(
-                    "nodes have restarted without hearing from {}, so if their disks were put back to older copies, newer \
-                     snapshots may be missing; start each node that is down, or drain it if it is gone for good",
-                    escape(silent.join(", "))
-                ),
-            );
+            self.warn(Topic::StaleList, escape(describe_doubt(&silent)));
         }
         Ok(())
     }

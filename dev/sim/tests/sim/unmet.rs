@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use cairn_collect::{Options, collect};
 use cairn_core::NodeId;
-use cairn_ledger::{Command, successors::WhoMayKnowMore};
+use cairn_ledger::{
+    Command,
+    successors::{GiveUpOn, WhoMayKnowMore},
+};
 use cairn_sim::{Blueprint, TestCluster, Tree, World};
 use tokio::time::sleep;
 
@@ -73,5 +77,26 @@ fn restarts_before_a_nodes_death_leave_no_doubts_and_nor_does_a_single_one_after
         assert!(doubts(&cluster).await.is_empty());
         start(&cluster, &[(leader + 1) % 5 + 1]).await;
         assert_eq!(doubts(&cluster).await, [format!("node{leader}")]);
+    });
+}
+
+#[test]
+fn collection_waits_in_a_doubt_that_no_new_node_ends_until_the_admin_gives_the_silent_node_up() {
+    World::run(1, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(5)).await;
+        let forgotten = cluster.enrol("web").await.back_up(&Tree::of(0..4)).await.unwrap();
+        cluster.admin.ledger.submit(Command::Forget(vec![forgotten])).await.unwrap();
+        stop(&cluster, &[1, 2, 3, 4, 5]);
+        start(&cluster, &[2, 3, 4, 5]).await;
+        cluster.add_node().await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(doubts(&cluster).await, ["node1"]);
+        let options = Options { grace: Some(Duration::ZERO), ..Options::default() };
+        let refusal = collect(&cluster.admin.ledger, options, |_| {}).await.map(drop).unwrap_err();
+        assert!(refusal.message.contains("cairn node give-up"), "{refusal}");
+
+        cluster.admin.ledger.ask(GiveUpOn(NodeId(1))).await.unwrap();
+        assert!(doubts(&cluster).await.is_empty());
+        assert!(collect(&cluster.admin.ledger, options, |_| {}).await.unwrap().packs_retired > 0);
     });
 }

@@ -95,3 +95,20 @@ fn an_erasure_names_a_snapshot_of_the_mirror_that_only_a_reader_keeps_in_the_clu
     assert!(erased.code == Some(3) && erased.json()?["unfinished"][0]["id"] == pinned, "{erased:?}");
     Ok(())
 }
+
+#[test]
+fn an_erasure_from_a_list_in_doubt_is_incomplete() -> Result<()> {
+    let mut site = Site::start(ClusterSpec::nodes(5))?;
+    site.back_up()?;
+    site.cluster.kill_all()?;
+    (1..5).try_for_each(|node| site.cluster.restart(node))?;
+    let is_in_doubt = |status: &serde_json::Value| status["findings"].to_string().contains("list_in_doubt");
+    let status = site.admin.wait_for_status("the doubt", |status| {
+        is_in_doubt(status) && status["nodes"][0]["state"] == "down"
+    })?;
+    let erased = site.erase(&["--yes"])?;
+    assert!(erased.code == Some(3) && erased.stderr.contains("node give-up"), "{erased:?}");
+    site.admin.run(&["node", "give-up", status["nodes"][0]["name"].as_str().context("no name")?])?.ok()?;
+    assert!(!site.erase(&["--yes"])?.stderr.contains("node give-up"));
+    Ok(())
+}

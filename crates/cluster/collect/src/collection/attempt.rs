@@ -8,7 +8,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cairn_core::{ErrorKind, Result, error};
-use cairn_ledger::{Ledger, Replica, Role, Settings};
+use cairn_ledger::{
+    Ledger, Replica, Role, Settings,
+    successors::{WhoMayKnowMore, check_list_is_whole},
+};
 use cairn_ledger_client::Lease;
 use cairn_reader::Cluster;
 use cairn_upkeep::clock::agreed_time;
@@ -36,6 +39,10 @@ pub async fn collect(
     progress: &watch::Sender<Progress>,
 ) -> Result<u64> {
     replica.read().check_not_recovering()?;
+    // The leader would refuse to retire anything. But what is left of lost packs is worth copying all the same.
+    if !attempt.options.dry_run && replica.read().harmful_loss().is_none() {
+        check_list_is_whole(&cluster.ledger.ask(WhoMayKnowMore).await?)?;
+    }
     if purges_uploads(&replica.read(), attempt.options) {
         let patience = replica.read().settings().lease;
         let _ = timeout(patience, replica.until(|ledger| !has_salvage_due(ledger))).await;

@@ -136,7 +136,8 @@ impl Round<'_> {
             Invalid,
             "a tree can't be read ({cause}), so collection kept all that may lie below it. It belongs to {}. \
              Bring back any missing nodes and disks, or back that data up again to heal it. Failing that, restore what you \
-             need of it, and then drop it with `cairn forget`; it goes once its grace period, lock and holds have ended",
+             need of it, and then drop it and its host's other damaged snapshots with `cairn forget`; it goes once their grace \
+             periods, locks and holds have ended",
             assessment::name(&ledger, &broken)
         );
         self.attempt.broken.note(&ledger, &broken, &error);

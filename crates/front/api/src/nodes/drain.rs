@@ -111,6 +111,19 @@ pub async fn cancel_drain(call: &Call, name: &str) -> Result<DrainCancelled> {
     Ok(DrainCancelled { staying: name.into(), cancelled: is_leaving })
 }
 
+#[derive(Serialize)]
+pub struct GivenUp {
+    pub given_up: String,
+}
+
+/// Ends the doubt that a silent node leaves about the list of snapshots. The node stays a member, and keeps its shards.
+pub async fn give_up(call: &Call, name: &str) -> Result<GivenUp> {
+    call.credential()?.admin()?;
+    let (ledger, node) = named(call, name).await?;
+    ledger.ask(cairn_ledger::successors::GiveUpOn(node)).await?;
+    Ok(GivenUp { given_up: name.into() })
+}
+
 /// A machine that has only just died is up in the ledger, so this calls it, and gives the leader time to agree.
 async fn is_down(ledger: &LedgerClient, id: NodeId) -> Result<bool> {
     for _ in 0..DOWN_CHECKS {

@@ -17,7 +17,9 @@ use cairn_node::invitations::{Invite, Redeem, founding_of};
 use serde::Serialize;
 
 pub use self::{
-    drain::{DrainCancelled, DrainPlan, Draining, cancel_drain, obstacle_to_drain, plan_drain},
+    drain::{
+        DrainCancelled, DrainPlan, Draining, GivenUp, cancel_drain, give_up, obstacle_to_drain, plan_drain,
+    },
     rebuild::{Rebuilding, rebuild_site},
     reissue::{Reissue, Reissued, reissue},
 };

@@ -27,6 +27,8 @@ pub enum Concern {
     Recovering,
     /// At most half of the nodes are up, which is too few to confirm anything.
     TooFewNodes,
+    /// A silent node may know of newer snapshots, so collection waits.
+    ListInDoubt,
     /// A node's copy of the ledger isn't the others'.
     LedgerDiffers,
     /// What the data survives, which is at least the loss of a node.
@@ -90,6 +92,8 @@ impl Finding {
     }
 }
 
+const AFTER_DAMAGE: &str = "`cairn check` names the files. The trash keeps their hosts' earlier snapshots until these are healed or forgotten";
+
 pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirroring) -> Vec<Finding> {
     let (status, summary) = (redundancy.status, &redundancy.status.summary);
     let mut findings = Vec::new();
@@ -126,6 +130,9 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
                  `cairn recover --gone` has named"
             ),
         );
+    }
+    if let Err(waiting) = cairn_ledger::successors::check_list_is_whole(&status.may_know_more) {
+        add(Concern::ListInDoubt, escape(waiting.message));
     }
     for node in
         status.map.members().filter(|node| status.reports.get(&node.id).is_some_and(|said| said.differs))
@@ -192,12 +199,9 @@ pub(super) fn all(redundancy: &Redundancy, outlook: &Outlook, mirroring: &Mirror
         );
     } else if summary.lost_packs > 0 {
         let (packs, snapshots) = (summary.lost_packs, summary.damaged_snapshots);
-        add(
-            Concern::Damage,
-            format!("{packs} packs lost, {snapshots} snapshots hit; `cairn check` names the files"),
-        );
+        add(Concern::Damage, format!("{packs} packs lost, {snapshots} snapshots hit; {AFTER_DAMAGE}"));
     } else if let count @ 1.. = summary.damaged_snapshots {
-        add(Concern::Damage, format!("{count} snapshots lack data; `cairn check` names the files"));
+        add(Concern::Damage, format!("{count} snapshots lack data; {AFTER_DAMAGE}"));
     }
     if let count @ 1.. = summary.unverified_snapshots {
         add(
