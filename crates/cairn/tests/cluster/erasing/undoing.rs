@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use cairn_lab::{
     fleet::noise,
-    harness::{ClusterSpec, Process},
+    harness::{ClusterSpec, Process, wait_for},
 };
 use cairn_ledger::{Command, Role};
 use cairn_ledger_client::Lease;
@@ -102,10 +102,8 @@ fn an_erasure_from_a_list_in_doubt_is_incomplete() -> Result<()> {
     site.back_up()?;
     site.cluster.kill_all()?;
     (1..5).try_for_each(|node| site.cluster.restart(node))?;
-    let is_in_doubt = |status: &serde_json::Value| status["findings"].to_string().contains("list_in_doubt");
-    let status = site.admin.wait_for_status("the doubt", |status| {
-        is_in_doubt(status) && status["nodes"][0]["state"] == "down"
-    })?;
+    let status = site.admin.wait_for_status("the loss", |status| status["nodes"][0]["state"] == "down")?;
+    wait_for("the doubt", || Ok(site.admin.run(&["status"])?.stdout.contains("IN DOUBT").then_some(())))?;
     let erased = site.erase(&["--yes"])?;
     assert!(erased.code == Some(3) && erased.stderr.contains("node give-up"), "{erased:?}");
     site.admin.run(&["node", "give-up", status["nodes"][0]["name"].as_str().context("no name")?])?.ok()?;

@@ -51,7 +51,8 @@ fn the_schedule_pushes_and_status_shows_lag_and_failure_but_no_secret() -> Resul
     })?;
     assert_eq!(listed(&host, URL)?, [first, second]);
     admin.run(&["mirror", "schedule", "--off"])?.ok()?;
-    assert!(admin.json(&["status"])?["mirror"].is_null());
+    let mirror = &admin.json(&["status"])?["mirror"];
+    assert!(mirror["schedule"].is_null() && mirror["url"] == URL, "{mirror}");
 
     // The nodes' folders have their logs and the ledger.
     for file in [files_in(&cluster.path("cluster")), files_in(&s3.folder())].concat() {
