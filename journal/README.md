@@ -229,6 +229,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 
 - [Recovering a lost ledger](recovery.md)
 - [The mirror](mirror.md)
+- [One delay for each mirror](one-delay-for-each-mirror.md)
 - [A fill that runs beside backups](fill-beside-backups.md)
 - [Two sites and a witness](sites.md)
 

@@ -54,8 +54,8 @@ impl Attempt<'_> {
     }
 }
 
-/// How many snapshots of each host the first delay keeps, and the second doesn't. One that only a hold keeps in the mirror counts,
-/// since nobody is asked when that is released.
+/// How many snapshots of each host the first delay keeps, and the second doesn't. One that only a hold on its whole host keeps
+/// counts, since that may be all of an archive, and nobody is asked at the release.
 fn given_up<'r>(
     ledger: &Ledger,
     rows: &'r [SnapshotRow],
@@ -68,9 +68,13 @@ fn given_up<'r>(
         let kept = rows.iter().filter(|row| clock.keeps(clock.dated(row.forgotten)));
         BTreeMap::from_iter(kept.map(|row| (row.record.id(), &*row.record.host)))
     });
-    let snapshots = ledger.snapshots();
-    let is_safe =
-        |id| snapshots.is_listed(id) || snapshots.in_trash(id).is_some_and(|it| is_protected(ledger, &it));
+    let (snapshots, is_named) =
+        (ledger.snapshots(), |id| ledger.holds().0.values().any(|hold| hold.snapshots.contains(&id)));
+    let is_safe = |id| {
+        snapshots.is_listed(id)
+            || is_named(id)
+            || snapshots.in_trash(id).is_some_and(|it| is_protected(ledger, &it))
+    };
     let mut counts = BTreeMap::new();
     for (_, host) in before.into_iter().filter(|(id, _)| !after.contains_key(id) && !is_safe(*id)) {
         *counts.entry(host).or_default() += 1;
