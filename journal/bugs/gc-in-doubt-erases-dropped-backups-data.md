@@ -8,7 +8,7 @@ This is also `new-node-ends-doubt-of-old-disks`.
 
 **Cause.** Only listings asked about the doubt, and it was counted among today's members.
 
-**Fix.** The leader refuses `Retire` during the doubt, and a round doesn't begin unless it has lost packs to copy from. Each node reports the newest member at its start, and the count is among those.
+**Fix.** The leader refuses `Retire` during the doubt, and a round doesn't begin unless it has lost packs to copy from. It tries again for a minute or two, since the node may only be restarting. Each node reports the newest member at its start, and the count is among those.
 `cairn node give-up` ends the doubt with no spare node and no room: the leader tells the nodes that they have met the silent one.
 
 | Other way | Why not |

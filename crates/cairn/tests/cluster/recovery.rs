@@ -102,7 +102,7 @@ fn snapshots_hosts_and_deduplication_survive_the_loss_of_the_majority() -> Resul
 
     let before = cluster.stored_bytes();
     admin.run(&["forget", &unwanted])?.ok()?;
-    expect_refusal(&admin, &["gc", "--grace", "0s"], "cairn node give-up")?;
+    // Collection would wait for the two dead nodes.
     ["node1", "node2"].iter().try_for_each(|name| admin.run(&["node", "give-up", name])?.ok().map(drop))?;
     admin.run(&["gc", "--grace", "0s"])?.ok()?;
     assert!(cluster.stored_bytes() + (2 << 20) < before, "the old ledger's shards were not deleted");

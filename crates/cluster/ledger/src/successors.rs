@@ -31,8 +31,9 @@ pub struct GiveUpOn(pub NodeId);
 crate::leader_rpc!(GiveUpOn, "ledger.give_up_on", Admin, ());
 
 /// Refuses to delete while the list of snapshots may lack some that need the data. `silent` is [`WhoMayKnowMore`]'s answer.
+/// The node may only be restarting, so a round tries again for a while.
 pub fn check_list_is_whole(silent: &[String]) -> cairn_core::Result<()> {
-    cairn_core::ensure!(silent.is_empty(), Invalid, "collection waits, since {}", describe_doubt(silent));
+    cairn_core::ensure!(silent.is_empty(), Stale, "collection waits, since {}", describe_doubt(silent));
     Ok(())
 }
 

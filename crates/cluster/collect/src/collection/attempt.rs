@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cairn_core::{ErrorKind, Result, error};
+use cairn_core::{Error, ErrorKind, Result, error};
 use cairn_ledger::{
     Ledger, Replica, Role, Settings,
     successors::{WhoMayKnowMore, check_list_is_whole},
@@ -41,7 +41,9 @@ pub async fn collect(
     replica.read().check_not_recovering()?;
     // The leader would refuse to retire anything. But what is left of lost packs is worth copying all the same.
     if !attempt.options.dry_run && replica.read().harmful_loss().is_none() {
-        check_list_is_whole(&cluster.ledger.ask(WhoMayKnowMore).await?)?;
+        let tell =
+            |waiting: &Error| _ = attempt.notices.lock().insert(replica.node(), waiting.message.clone());
+        check_list_is_whole(&cluster.ledger.ask(WhoMayKnowMore).await?).inspect_err(tell)?;
     }
     if purges_uploads(&replica.read(), attempt.options) {
         let patience = replica.read().settings().lease;
