@@ -20,6 +20,6 @@ The spot check's rotation finds any other.
 | Note in the cache that the parent was looked through | A host without a lasting cache would do that in every backup |
 | Exit 3 | It would be an alarm every night |
 
-**Cost.** The first backup of each job opens its small files. Below level 8 every backup does, and visits every file.
+**Cost.** The first backup of each job opens its small files. Below level 8 every backup does, and visits every file. A restore reads the start of each file that it replaces or deletes.
 
 **Tests.** `a_credential_of_the_cluster_is_known_by_its_content_and_nothing_else_is`, `backup/src/tests/own_keys.rs`, and `credentials::` in the tests with real processes.

@@ -25,3 +25,24 @@ fn credentials_are_left_out_under_any_name_with_one_warning() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn a_restore_neither_deletes_nor_replaces_a_credential_that_came_later() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (host, home) = (cluster.host("desk")?, cluster.path("home"));
+    write(&home.join("was-notes"), b"notes")?;
+    write(&home.join("was-folder/file"), b"text")?;
+    let (snapshot, admins) = (host.snapshot(&home)?, fs::read(&cluster.admin().config)?);
+    let kept = ["was-notes", "new", "folder/new"].map(|name| home.join(name));
+    kept.iter().try_for_each(|file| write(file, &admins))?;
+    write(&home.join("folder/other"), &[b'x'; 2000])?;
+    host.run(&["restore", &snapshot, "/", "--path", text(&home), "--delete", "--overwrite", "always"])?
+        .ok()?;
+    kept.iter().for_each(|file| assert_eq!(fs::read(file).ok().as_ref(), Some(&admins), "{file:?}"));
+    assert!(!home.join("folder/other").exists());
+    fs::remove_dir_all(home.join("was-folder"))?;
+    write(&home.join("was-folder"), &admins)?;
+    let refused = host.run(&["restore", &snapshot, "/", "--path", text(&home), "--delete"])?;
+    assert!(refused.code != Some(0) && fs::read(home.join("was-folder"))? == admins, "{refused:?}");
+    Ok(())
+}

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeSet, HashSet},
     ffi::OsStr,
     os::{
-        fd::BorrowedFd,
+        fd::{AsFd, BorrowedFd},
         unix::{ffi::OsStrExt, fs::MetadataExt},
     },
     path::{Path, PathBuf},
@@ -15,6 +15,7 @@ use cairn_core::{Error, Result, ensure, error};
 use cairn_format::surroundings::link_hash;
 use cairn_snapshot::approach::{MAX_LINKS, real_path};
 use cairn_snapshot::read::SnapshotPath;
+use cairn_source::credentials::ClusterCredentials;
 use cairn_source::inspect::Status;
 
 use super::{
@@ -99,13 +100,13 @@ impl Caution {
     }
 }
 
-/// The names of Cairn's key files, and of the symlinks that lead there.
+/// The names of Cairn's key files, and of the symlinks that lead there. Any other credential is known by its content.
 #[derive(Clone, Default)]
-pub struct KeyNames(HashSet<NameInFolder>);
+pub struct KeyNames(HashSet<NameInFolder>, ClusterCredentials);
 
 impl KeyNames {
-    pub fn of(files: &[PathBuf]) -> Self {
-        let mut names = Self::default();
+    pub fn of(files: &[PathBuf], credentials: ClusterCredentials) -> Self {
+        let mut names = Self(HashSet::new(), credentials);
         files
             .iter()
             .filter(|file| file.symlink_metadata().is_ok())
@@ -123,6 +124,10 @@ impl KeyNames {
                 self.add(&above.join(text), links_left - 1);
             }
         }
+    }
+
+    pub fn finds_credential(&self, folder: &Folder, name: &[u8]) -> bool {
+        self.1.include_name(folder.as_fd(), name)
     }
 
     pub fn has(&self, folder: &Place, name: &[u8]) -> bool {

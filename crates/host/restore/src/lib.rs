@@ -102,6 +102,8 @@ pub struct Request<'a> {
     pub followed: BTreeSet<u64>,
     /// Where this machine keeps Cairn's own keys. They are neither replaced nor deleted.
     pub key_files: Vec<PathBuf>,
+    /// Nor are these.
+    pub credentials: cairn_source::credentials::ClusterCredentials,
     /// The paths that the backup couldn't save soundly, as when they changed while it read them. They replace nothing.
     pub flawed: HashSet<SnapshotPath>,
     /// Replaces and deletes files even if some of the snapshot is flawed or can't be read.
@@ -179,7 +181,7 @@ pub async fn restore(
         scratch: request.scratch,
         followed: request.followed,
         flawed: if request.despite_damage { HashSet::new() } else { request.flawed },
-        keys: KeyNames::of(&request.key_files),
+        keys: KeyNames::of(&request.key_files, request.credentials),
         leftovers: leftovers.into(),
         selection: selection.clone(),
         top,

@@ -510,7 +510,8 @@ impl Pruner {
         let (database, _) = sqlite::split(name);
         let is_free = stays || !flags.is_empty() || open.gone_databases.contains(database);
         let is_log = if is_free { Ok(false) } else { worker.is_log_of_database(&open.place, name) };
-        let stays = stays || is_log == Ok(true);
+        let stays =
+            stays || is_log == Ok(true) || flags.is_empty() && worker.finds_credential(&open.place, name);
         let removed = is_log.and_then(|_| match stays || self.tools.is_dry {
             true => Ok(()),
             false => worker

@@ -181,6 +181,7 @@ impl<'a> Worker<'a> {
             (may_replace && parent.place.is_old()).then(|| Status::at(parent.as_fd(), &place.name, false));
         let old = old.filter(|old| *old != Err(Errno::NOENT)).transpose().map_err(io::Error::from)?;
         if let Some(old) = old.filter(|old| makes_way(old.file_type, place.role)) {
+            ensure!(!self.finds_credential(&parent.place, &place.name), Io, "{OWN_KEY}");
             let clearance = self.tools.ensure_accounted_for(&parent.place, &place.name)?;
             parent.ensure_verified()?;
             if old.file_type.is_file() {
@@ -249,6 +250,7 @@ impl<'a> Worker<'a> {
                 let old = parent.and_then(|parent| Old::find(&*self.folder(parent).ok()?, &place.name));
                 ensure!(old.is_none() || self.tools.overwrite.changes_folders(), Io, "a file is in the way");
                 if let Some(parent) = parent.filter(|_| old.is_some()) {
+                    ensure!(!self.finds_credential(parent, &place.name), Io, "{OWN_KEY}");
                     self.tools.ensure_accounted_for(parent, &place.name)?;
                 }
                 if old.is_some() || !self.tools.is_trial {
@@ -491,7 +493,7 @@ impl<'a> Worker<'a> {
     }
 
     /// The same for anything but a folder, which may have to stay.
-    pub fn plan_file(&mut self, folder: &Place, name: &[u8], change: Change) {
+    pub fn plan_file(&mut self, folder: &Arc<Place>, name: &[u8], change: Change) {
         if change == Change::Added && self.tools.is_trial {
             return;
         }
@@ -504,9 +506,14 @@ impl<'a> Worker<'a> {
         }
     }
 
+    pub fn finds_credential(&mut self, folder: &Arc<Place>, name: &[u8]) -> bool {
+        self.folder(folder).is_ok_and(|open| self.tools.target.caution().keys.finds_credential(&open, name))
+    }
+
     /// Whether the name is one of Cairn's key files. That a restore leaves those is no failure.
-    fn leaves_key(&mut self, folder: &Place, name: &[u8]) -> bool {
-        let is_key = self.tools.target.caution().keys.has(folder, name);
+    fn leaves_key(&mut self, folder: &Arc<Place>, name: &[u8]) -> bool {
+        let is_key =
+            self.tools.target.caution().keys.has(folder, name) || self.finds_credential(folder, name);
         if is_key {
             self.tools.progress.skipped.fetch_add(1, Relaxed);
             self.remark(folder.path().join(name), Remark::Left(OWN_KEY));

@@ -175,6 +175,7 @@ async fn restore_pinned(
         followed: pinned.surroundings().followed,
         flawed: flaws.iter().filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok()).collect(),
         key_files: call.key_files(),
+        credentials: call.credential()?.of_its_cluster(),
         despite_damage: request.despite_damage,
         owners: request.ownership.owners(pinned).await?,
         target: &request.target,
