@@ -79,14 +79,6 @@ def drop_a_backup(make: Callable[[], str], old: Iterable[str] = ("n2", "n3")) ->
     return snapshot
 
 
-def take_back_fifth_voter() -> None:
-    """It halts the ledger if it knows of a dropped backup."""
-    up("n4")
-    wait_for("the halt", lambda: status().get("halted"), 180)
-    recovery = run("admin", "recover", "--yes")
-    assert not status()["halted"], recovery.err
-
-
 def split() -> list[str]:
     """Of seven nodes, three recover the ledger without four of the voters, and end the hold that follows. Returns those four, which still have the old one."""
     assert healthy()

@@ -56,9 +56,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         request = Request(self.server.way, self.command, key, query, sent)
         status, body = self.server.s3.first(request) or self.server.s3.answer(request)
         headers = {"ETag": '"e"', "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}
-        if status == 200 and self.headers["Range"] and self.server.s3.ignores_ranges:
-            self.server.s3.ignored.append(key)
-        elif status == 200 and self.headers["Range"]:
+        if status == 200 and self.headers["Range"]:
             first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
             headers["Content-Range"] = f"bytes {first}-{min(last, len(body) - 1)}/{len(body)}"
             status, body = 206, body[first : last + 1]
@@ -80,8 +78,6 @@ class S3:
     def __init__(self) -> None:
         self.objects: dict[str, bytes] = {}
         self.first: Callable[[Request], Reply | None] = lambda _: None
-        self.ignores_ranges = False
-        self.ignored: list[str] = []
         for name in [name for name in os.environ if name.startswith("AWS_") or name.upper().endswith("_PROXY")]:
             del os.environ[name]
         os.environ.update(AWS_ACCESS_KEY_ID="testkey", AWS_SECRET_ACCESS_KEY="testsecret", AWS_REGION="us-east-1", AWS_ENDPOINT_URL=Listener(self, "").url)
@@ -89,18 +85,6 @@ class S3:
     def way_for(self, node: str) -> list[str]:
         """The command to run a node under, so that its requests can be told apart."""
         return ["env", f"HTTP_PROXY={Listener(self, node).url}"]
-
-    def hold(self, word: str) -> tuple[threading.Event, threading.Event]:
-        """Holds up the writes whose keys have that word. The first event says that one has come, and the second lets them go."""
-        has_come, may_go = threading.Event(), threading.Event()
-
-        def wait(request: Request) -> None:
-            if request.method == "PUT" and word in request.key:
-                has_come.set()
-                may_go.wait()
-
-        self.first = wait
-        return has_come, may_go
 
     def answer(self, request: Request) -> Reply:
         if request.method == "PUT":
