@@ -6,7 +6,7 @@
 
 **Cause.** `followed_links` looked at this machine's paths, though the walk had read another folder in their place.
 
-**Fix.** A path that is read with `--read-from` adds no link to the record, neither its own nor one above it.
+**Fix.** A path that is read with `--read-from` adds no link to the record, neither its own nor one above it. A restore ignores the links that any import has recorded, for the sake of those that exist.
 
 **Cost.** Behind such a link, a restore of an import only adds files, unless the link's end is made its target.
 

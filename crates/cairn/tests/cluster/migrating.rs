@@ -324,8 +324,14 @@ fn an_import_does_not_vouch_for_a_link_that_this_machine_has_today() -> Result<(
     symlink("shared", home)?;
     scene.back_up(&["--time", DATES[0], "--read-from", &format!("/={}", text(&old))])?;
     let restore = host.run(&["restore", "latest", text(&top), "--strip-prefix", text(&top)])?;
-    assert_eq!(fs::read_to_string(shared)?, "only copy");
+    assert_eq!(fs::read_to_string(&shared)?, "only copy");
     assert_ne!(restore.code, Some(0), "{restore:?}");
+
+    // This one records the link, as every import of 0.7.0 did.
+    scene.back_up(&["--time", DATES[1]])?;
+    write(&shared, b"newer")?;
+    host.run(&["restore", "latest", text(&top), "--strip-prefix", text(&top)])?;
+    assert_eq!(fs::read_to_string(shared)?, "newer");
     Ok(())
 }
 

@@ -172,7 +172,12 @@ async fn restore_pinned(
         views,
         all_views: pinned.views(),
         gaps: &pinned.gaps(),
-        followed: pinned.surroundings().followed,
+        // 0.7.0 gave an import the links of the machine that it ran on.
+        followed: if pinned.snapshot.record.is_import() {
+            Default::default()
+        } else {
+            pinned.surroundings().followed
+        },
         flawed: flaws.iter().filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok()).collect(),
         key_files: call.key_files(),
         credentials: call.credential()?.of_its_cluster(),
