@@ -7,6 +7,7 @@ mod quotas;
 mod record;
 mod room;
 mod serving;
+mod writers;
 mod zfs;
 
 use anyhow::Result;

@@ -29,6 +29,21 @@ const KEPT_NAME_BYTES: usize = 200;
 pub(super) const ASIDE: &str = ".aside";
 pub(super) const TWIN: &str = ".twin";
 
+/// File systems whose timestamps aren't trusted, but which only this kernel writes to: FAT, exFAT, ntfs3, JFS, bcachefs,
+/// ReiserFS, NILFS, HFS+, UDF and MINIX 3.
+const OTHER_LOCAL: [u32; 10] = [
+    0x4d44,
+    0x2011_bab0,
+    0x7366_746e,
+    0x3153_464a,
+    0xca45_1a4e,
+    0x5265_4973,
+    0x3434,
+    0x482b,
+    0x1501_3346,
+    0x4d5a,
+];
+
 const IN_USE: &str = "left as it is, since a program has it open for writing; stop that, and try again";
 pub(super) const RESCUED: &str = "it was saved while it was being replaced; one version is kept as ";
 const NO_FREE_NAMES: &str = "not restored, as this file system can't give a name without the risk of replacing a new file; \
@@ -48,7 +63,8 @@ pub fn differs(seen: Option<Status>, now: &Status) -> bool {
 /// Whether [`ensure_unused`] asks there, as it does unless the folder is known to lie on a share or FUSE. NFS and SMB refuse a
 /// lease whenever the server has lent them none.
 pub fn knows_writers(folder: BorrowedFd) -> bool {
-    FileSystem::of(folder) != FileSystem::Unknown || magic_number(folder).is_none()
+    FileSystem::of(folder) != FileSystem::Unknown
+        || magic_number(folder).is_none_or(|magic| OTHER_LOCAL.contains(&magic))
 }
 
 /// Fails unless the kernel says that no program can write to the file, whose later writes would be lost with it.
