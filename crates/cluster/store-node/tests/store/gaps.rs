@@ -1,13 +1,12 @@
 //! What a node knows that it lacks shows in the cluster's margin, and stays known.
 
-use cairn_core::{IdRange, NodeId, ObjectId, ObjectKind, ObjectRef, SegmentRef};
-use cairn_ledger::{Batch, Command, NodeState};
+use cairn_core::{NodeId, ObjectRef};
+use cairn_ledger::{Command, NodeState};
 use cairn_ledger_policy::Assess;
-use cairn_store_client::{ShardHeader, messages::Put};
 use cairn_store_disk::{DiskFolder, Options};
 use tokio::{sync::watch, time::sleep};
 
-use crate::cluster::{Cluster, MEDIUM, SECOND, content, on_cluster, until};
+use crate::cluster::{Cluster, MEDIUM, SECOND, on_cluster, until};
 
 /// Repair takes most of a second for each shard.
 fn slow() -> Options {
