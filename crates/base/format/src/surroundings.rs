@@ -29,6 +29,7 @@ pub struct Surroundings {
     /// A keyed hash of the names of the files that listed its paths, if any did.
     pub lists: Option<u64>,
     /// The inodes of files that the next backup must open although their stamps match, to check what went unread.
+    /// Also those of folders that were closed after their files had been saved as public.
     pub unchecked: BTreeSet<u64>,
     /// The [`Self::links`] of earlier snapshots that lead nowhere now, for as long as a loss lies where they led.
     pub broken_links: Vec<Link>,

@@ -60,8 +60,17 @@ pub fn is_own_name(folder: &Arc<Folder>, name: &[u8], status: &Status) -> bool {
 }
 
 /// Whether the parent snapshot may have found a folder public. `old` is its entry there, unless it had another name.
-pub fn was_public_folder(above: &Folder, old: Option<&Entry>) -> bool {
-    old.is_none_or(|old| above.was_public() && allows_all(SEARCH, old.permissions, acl_in(&old.xattrs)))
+/// A folder that was closed after the parent had saved its files is among the parent's unchecked inodes.
+pub fn was_public_folder(trust: &Trust, above: &Folder, old: Option<&Entry>, status: &Status) -> bool {
+    old.is_none_or(|old| {
+        above.was_public()
+            && (lets_all_enter(old.permissions, &old.xattrs) || trust.is_parents_unchecked(status))
+    })
+}
+
+/// Whether everyone who reaches a folder may pass it.
+pub fn lets_all_enter(permissions: u16, xattrs: &[Xattr]) -> bool {
+    allows_all(SEARCH, permissions, acl_in(xattrs))
 }
 
 /// Whether everyone who reaches the file may read it. If we can't tell, they may not.
@@ -90,7 +99,7 @@ pub fn is_public_folder(
     trust.shares_closed_folders
         || above.is_public()
             && trust.shows_access(&folder.ground())
-            && allows_all(SEARCH, folder.status.permissions(), acl_in(xattrs))
+            && lets_all_enter(folder.status.permissions(), xattrs)
             && (!follows_symlink || climb() == Ok(true))
 }
 
@@ -106,7 +115,7 @@ fn may_pass_down_to(start: BorrowedFd, folder: &Folder, public: &Folder) -> Resu
         path.push("..");
         let xattrs = inspect::xattrs_at(parent.as_fd(), b".", || path.clone().into_os_string().into_vec())?;
         let may_hide_acl = FileSystem::of(parent.as_fd()) == FileSystem::Unknown;
-        if may_hide_acl || !allows_all(SEARCH, status.permissions(), acl_in(&xattrs)) {
+        if may_hide_acl || !lets_all_enter(status.permissions(), &xattrs) {
             return Ok(false);
         }
         (reached, identity) = (Some(parent), status.identity());

@@ -143,7 +143,8 @@ impl<'a> Worker<'_, 'a> {
                 }
                 // A marker may have been written to, in a folder that is unchanged.
                 Ok(match (must_list || !was_saved).then(|| self.scope.chosen_names(directory, standing)) {
-                    Some(None) if !must_list => {
+                    // The stored names are those of the folder that was seen. Another may have taken its place unchanged.
+                    Some(None) if !must_list && Status::of(directory)?.identity() == before.identity() => {
                         check_has_true_names(directory).map(|()| (Page::default(), false, true))?
                     }
                     Some(None) => {
@@ -174,9 +175,7 @@ impl<'a> Worker<'_, 'a> {
         let is_border = above.map_or(Ok(true), |above| self.note_border(above, &folder, standing))?;
         let is_top = (is_top || is_border) && standing.is_wanted;
         let can_be_guided = match is_top {
-            true => {
-                self.following.note_top(&folder, !self.scope.mounts.may_map_ids(folder.descriptor()?.as_fd()))
-            }
+            true => self.following.note_top(&folder, folder.descriptor()?.as_fd()),
             false => {
                 standing.is_wanted
                     && above.is_some_and(|above| above.is_guided.get() == Some(&true))
@@ -197,7 +196,8 @@ impl<'a> Worker<'_, 'a> {
                 .get_or_init(|| self.moves.settle_doubt(&folder, may_hide_swap) || is_doubted);
         }
         // An automounter's folder differs too, since opening it mounts something. That costs one more look.
-        if folder.status.identity() != before.identity() {
+        let is_the_one_seen = folder.status.identity() == before.identity();
+        if !is_the_one_seen {
             if let Some(above) = above {
                 self.moves.note_escape(above, name, before.stamp.inode);
             }
@@ -241,7 +241,7 @@ impl<'a> Worker<'_, 'a> {
             names,
             is_listed,
             is_unchanged,
-            can_be_guided: can_be_guided && stored.is_in_place,
+            can_be_guided: can_be_guided && stored.is_in_place && is_the_one_seen,
         })
     }
 
@@ -313,7 +313,10 @@ impl<'a> Worker<'_, 'a> {
         if cairn_source::aside::is_closed_folder(&name) {
             self.flaw(&above, &name, cairn_content::report::Flaw::SetAside);
         }
-        folder.public_before.get_or_init(|| access::was_public_folder(&above, old.as_ref()));
+        folder
+            .public_before
+            .get_or_init(|| access::was_public_folder(self.stages.trust, &above, old.as_ref(), &status));
+        let was_open = old.as_ref().is_some_and(|old| access::lets_all_enter(old.permissions, &old.xattrs));
         if !opened.is_listed && !opened.is_unchanged && standing.selection.is_none() {
             let reason = if standing.is_wanted { LeftOut::Tagged } else { LeftOut::Mounted };
             self.note_left_out(&above, &name, old_top, reason);
@@ -332,6 +335,12 @@ impl<'a> Worker<'_, 'a> {
         folder.public.get_or_init(|| {
             access::is_public_folder(self.stages.trust, &above, folder, &xattrs, standing.may_be_detour())
         });
+        if self.moves.look != Look::First
+            && was_open
+            && !access::lets_all_enter(status.permissions(), &xattrs)
+        {
+            self.note_closed_too_late(folder);
+        }
         self.note_folder_saved(&above, &name, folder, stamped, old_top.is_none());
         let xattrs = self.shelf.keep(xattrs);
         let target = Target::Entry(
@@ -354,6 +363,14 @@ impl<'a> Worker<'_, 'a> {
             && (is_new_cache || saved.any(|entry| !self.scope.filter.is_marker(&entry.name)))
         {
             self.stages.report.observer.left_out(&above.path_of(name), reason);
+        }
+    }
+
+    /// A later look saves the folder as closed, but keeps the shared chunks below it. The next backup must know that.
+    fn note_closed_too_late(&self, folder: &Folder) {
+        let trust = self.stages.trust;
+        if trust.shows_access(&folder.ground()) && !trust.note_unchecked(&folder.status) {
+            self.following.pin_all();
         }
     }
 
@@ -462,7 +479,9 @@ impl<'a> Worker<'_, 'a> {
         });
         let descriptor = descriptor.map_err(|cause| self.lost_folder(&folder, cause.into())).ok();
         if descriptor.is_none() {
+            // Nobody could ask which of the parent's entries are stale, and the next backup would take them all for sound.
             listing.names = Page::default();
+            listing.has_stored_names = false;
         }
         if self.stages.report.is_stopped() || self.old_trees.has_lost_node() {
             (listing.names, listing.was_saved, listing.has_stored_names) = (Page::default(), false, false);

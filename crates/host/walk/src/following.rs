@@ -173,6 +173,14 @@ impl<'a> Following<'a> {
         }
     }
 
+    /// Has them visit every name.
+    pub fn pin_all(&self) {
+        let mut pinned = self.pinned.lock();
+        if pinned.len() <= MOST_PINNED {
+            pinned.extend(0..=MOST_PINNED as u64);
+        }
+    }
+
     /// Call this before the first name of a volume is listed.
     pub fn meet(&self, folder: BorrowedFd, key: PathKey, path: impl FnOnce() -> PathBuf) {
         let Some(guidance) = self.scope.guidance.filter(|_| self.index.is_some()) else { return };
@@ -301,9 +309,17 @@ impl<'a> Following<'a> {
     }
 
     /// For a folder at which a named path or a mount begins. Returns whether the stored tree below it can be guided.
-    pub fn note_top(&self, folder: &Folder, shows_own_ids: bool) -> bool {
-        let (key, device, volumes) = (folder.path_hash.key(), folder.status.device, self.volumes.lock());
-        let volume = volumes.get(&device).filter(|volume| volume.follower.is_some() && shows_own_ids);
+    pub fn note_top(&self, folder: &Folder, open: BorrowedFd) -> bool {
+        let (key, device) = (folder.path_hash.key(), folder.status.device);
+        let has_follower = self.volumes.lock().get(&device).is_some_and(|volume| volume.follower.is_some());
+        let obstacle = has_follower.then(|| self.obstacle_at(open, device)).flatten();
+        let mut volumes = self.volumes.lock();
+        if let Some((why, Volume { report, .. })) = obstacle.zip(volumes.get_mut(&device))
+            && !report.reasons.iter().any(|known| known == why)
+        {
+            report.reasons.push(why.into());
+        }
+        let volume = volumes.get(&device).filter(|_| has_follower && obstacle.is_none());
         let mut tops = self.tops.lock();
         // If two volumes have been there in turn, neither counts.
         let known = tops.entry(key).or_insert(volume.map(|_| device));
@@ -319,6 +335,19 @@ impl<'a> Following<'a> {
         known.is_some()
             && volume.is_some_and(|volume| !self.is_first_look || is_parents(volume))
             && self.index.as_ref().is_some_and(is_indexed)
+    }
+
+    /// Why what a top shows may change while no inode of its volume does.
+    fn obstacle_at(&self, top: BorrowedFd, device: u64) -> Option<&'static str> {
+        // A snapshot of Cairn's own shows no mounts. Those of its origin are stand-ins.
+        let is_snapshot = self.stages.trust.origin(device).is_some();
+        if self.scope.mounts.may_map_ids(top) {
+            Some("a folder is walked, since its mount maps ids")
+        } else if !is_snapshot && !self.scope.mounts.lists_all_below(top) {
+            Some("a folder is walked, since the table of mounts doesn't cover it")
+        } else {
+            None
+        }
     }
 
     /// Whether this folder was a top when its listing was stored. That may then have another volume's inodes.
@@ -429,7 +458,7 @@ impl<'a> Following<'a> {
         let flawed = self.stages.report.flawed_paths();
         match self.scope.met.special_paths().filter(|_| flawed.digest_if_cut.is_none()) {
             Some(special) => special.iter().chain(&flawed.paths).for_each(|path| self.pin(path)),
-            None => self.pinned.lock().extend(0..=MOST_PINNED as u64),
+            None => self.pin_all(),
         }
     }
 

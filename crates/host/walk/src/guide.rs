@@ -6,7 +6,8 @@
 //! folder is unchanged, or its listing says so, or where that can't, a call does. A [sketch](super::outline) may stand for the
 //! entries of a leaf, and in a [round](super::rounds) the stamp may be one that only this pass remembers. A folder's entry is kept only if nothing below it needs a visit. The index of
 //! names must describe the stored tree under these very paths, so a folder that has moved is walked whole. So is one that was
-//! just closed to other users, or whose volume, options or privileges aren't the parent's, as after an unmount. Whatever the parent left out or
+//! just closed to other users, or whose volume, options or privileges aren't the parent's, as after an unmount, and one whose mounts this
+//! process can't list. A folder's stored names count only for the very inode that was opened. Whatever the parent left out or
 //! named, each mount point, and all that a check is due for, is visited by every backup.
 
 use std::sync::Arc;

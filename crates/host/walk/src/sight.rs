@@ -175,10 +175,7 @@ impl<'a> Scope<'a> {
         }
         // What a mount has cached may be what the last look saw.
         let status_at = if site.was_saved { Status::fresh_at } else { Status::at };
-        let status = match status_at(site.directory, standing.location(name), standing.follows_symlink) {
-            Err(_) if is_optional && is_folder.is_none() && rules.exclude(true) => return Ok(Sight::LeftOut),
-            status => status?,
-        };
+        let status = status_at(site.directory, standing.location(name), standing.follows_symlink)?;
         let place = (site.directory, standing.location(name), standing.follows_symlink);
         if filter.own_keys.include((name, path), place, &status) {
             self.met.note_key(path());

@@ -3,6 +3,7 @@
 use std::{
     cell::Cell,
     io, mem,
+    os::fd::AsFd,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -164,7 +165,7 @@ impl<'w, 'a> Worker<'w, 'a> {
     /// For a name that was found with this status, and then couldn't be read.
     pub fn unreadable(
         &self,
-        folder: &Folder,
+        folder: &Arc<Folder>,
         name: &[u8],
         standing: Standing,
         status: &Status,
@@ -172,6 +173,11 @@ impl<'w, 'a> Worker<'w, 'a> {
     ) {
         if !self.report_unless_gone(folder, name, standing, cause.into()) {
             self.moves.note_escape(folder, name, status.stamp.inode);
+            // If only the way to a deep folder has gone, no changed inode leads back to it.
+            let now = folder.descriptor().and_then(|open| Status::of(open.as_fd()));
+            if !now.is_ok_and(|now| now.stamp != folder.status.stamp) {
+                self.following.pin(&folder.path());
+            }
         }
     }
 

@@ -8,6 +8,7 @@ mod guarding;
 mod images;
 mod linking;
 mod mapping;
+mod misleading;
 mod mounting;
 mod moving;
 mod nights;

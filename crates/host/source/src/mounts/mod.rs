@@ -193,6 +193,19 @@ impl Mounts {
         mapping().next().is_some() && id_of(folder).is_none_or(|id| mapping().any(|row| row.id == id))
     }
 
+    /// Whether the table has the mounts below `folder`. `/proc/PID/root` may lead to another namespace, or out of a chroot.
+    pub fn lists_all_below(&self, folder: BorrowedFd) -> bool {
+        let latest = self.latest.read().clone();
+        let identity = |found: rustix::fs::Stat| (found.st_dev, found.st_ino);
+        let path = fs::read_link(format!("/proc/thread-self/fd/{}", folder.as_raw_fd()));
+        // Only a path into this very mount is touched, since another may have a silent server.
+        path.is_ok_and(|path| {
+            id_of(folder) == Some(latest.table.id_holding(&path))
+                && rustix::fs::lstat(&path)
+                    .is_ok_and(|it| rustix::fs::fstat(folder).map(identity) == Ok(identity(it)))
+        })
+    }
+
     /// Whether `folder` was hidden by a mount when the backup began, so that this mount is away now.
     pub fn was_hidden(&self, folder: BorrowedFd) -> bool {
         let path = fs::read_link(format!("/proc/thread-self/fd/{}", folder.as_raw_fd()));

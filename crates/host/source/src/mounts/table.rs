@@ -158,6 +158,11 @@ impl Table {
         })
     }
 
+    /// The id of that mount, even if it has no row.
+    pub fn id_holding(&self, path: &Path) -> u64 {
+        self.holding(path).map_or(self.bottom, |row| row.id)
+    }
+
     /// Whether the mount `id` is one of those that a path without symlinks passes, but not the one that it leads into.
     pub fn lies_beneath(&self, path: &Path, id: u64) -> bool {
         let passed = std::iter::successors(self.holding(path), |row| self.row(row.parent));

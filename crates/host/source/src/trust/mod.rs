@@ -175,6 +175,10 @@ impl Trust {
         self.parent.iter().flat_map(|parent| &parent.unchecked).copied()
     }
 
+    pub fn is_parents_unchecked(&self, status: &Status) -> bool {
+        self.parent.as_ref().is_some_and(|parent| parent.unchecked.contains(&status.stamp.inode))
+    }
+
     /// Whether the parent is known to have had this very mount of this volume here.
     pub fn is_parents_volume(&self, ground: &Ground) -> bool {
         self.parent.as_ref().is_some_and(|parent| parent.volumes.len() < MOST_VOLUMES)
@@ -304,9 +308,8 @@ impl Trust {
         let may_hide_flags = ground.known.kind == FileSystem::Zfs && status.file_type.is_dir();
         status.matches(old)
             && !may_hide_flags
-            && self.parent.as_ref().is_none_or(|parent| {
-                parent.privileges == self.privileges && !parent.unchecked.contains(&status.stamp.inode)
-            })
+            && self.has_parents_privileges()
+            && !self.is_parents_unchecked(status)
             && scope(ground.known.volume).is_some_and(|now| Some(now) == scope(ground.then))
     }
 

@@ -188,7 +188,9 @@ impl<'w, 'a> Scout<'w, 'a> {
             folder.descriptor().ok().filter(|_| folder.status.identity() == found.status.identity())?;
         let ground = self.stages.trust.folder(&above.ground(), name, descriptor.as_fd(), &folder.status);
         folder.ground.get_or_init(|| ground);
-        folder.public_before.get_or_init(|| access::was_public_folder(above, old.as_ref()));
+        folder.public_before.get_or_init(|| {
+            access::was_public_folder(self.stages.trust, above, old.as_ref(), &folder.status)
+        });
         let xattrs =
             match old.as_ref().filter(|old| self.stages.trust.is_unchanged(&ground, &folder.status, old)) {
                 Some(old) => old.xattrs.clone(),
