@@ -9,6 +9,18 @@ fn second_server(machine: &Machine) -> Result<Process> {
 }
 
 #[test]
+fn the_way_back_refuses_a_live_server_at_any_socket() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let _server = create(&machine, "[client-server]\nsocket=/run/mysqld/elsewhere.sock")?;
+    sql(&machine, "create database shop; create table shop.t select 1 a")?;
+    machine.back_up()?;
+    unpack(&machine)?;
+    assert!(machine.fails(steps().block_with("--copy-back"))?.contains("first stop the server"));
+    assert_eq!(machine.sh("find /var/lib/mysql -maxdepth 1 -name 'restore-*'")?, "");
+    Ok(())
+}
+
+#[test]
 fn the_whole_server_gets_back_the_bytes_that_were_there() -> Result<()> {
     let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
     let (server, run) = (create(&machine, "max_allowed_packet=100M")?, |text: &str| sql(&machine, text));
