@@ -20,7 +20,7 @@ These stay without a test.
 | A large last commit, and many kept locks | Only the full size passes the bound of a message, which takes minutes and gigabytes |
 | A recovery gives up on a starting node | It needs a lost answer. It showed in 4 of 7 runs on 0.7.0, and in none of 3 since, though that code is unchanged |
 | Expiry beside a push | Nothing counts the walk. A tiny backup took the node 43 ms in place of 6 |
-| Spot checks cost a snapshot | A script that ended the backup once it had an unchanged file open stopped seeing that moment, and we did not find out why |
+| Spot checks cost a snapshot | The script ends the backup once that has an unchanged file open. It first waited only eight days, and so often saw no check, since neighbouring inodes come due together. It now waits a whole cycle. The case of a later job has no test, since only a speed shows it |
 | Lost packs' claim on room | It showed in one of 14 runs with other sizes |
 
 Three reported bugs had gone by then: rot after a restore's trial no longer takes the last copy, a restore no longer compares the holes of a sparse file, and a merge keeps both sides' audit records.
