@@ -2,7 +2,7 @@
 
 **Found by** a review of the manual, by a model.
 
-**How it showed.** With another socket than Debian's, the block moved the live server's files aside and exited 0. Later commits would have landed in the folder that the guide says to delete.
+**How it showed.** With the server's socket in another place than Debian's, the block moved the live server's files aside and exited 0. Later commits would have landed in the folder that the guide says to delete.
 
 **Cause.** It pinged two sockets, and took any failure for a stopped server.
 

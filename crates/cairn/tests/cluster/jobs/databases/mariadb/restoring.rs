@@ -11,10 +11,11 @@ fn second_server(machine: &Machine) -> Result<Process> {
 #[test]
 fn the_way_back_refuses_a_live_server_at_any_socket() -> Result<()> {
     let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
-    let _server = create(&machine, "[client-server]\nsocket=/run/mysqld/elsewhere.sock")?;
+    let _server = create(&machine, "")?;
     sql(&machine, "create database shop; create table shop.t select 1 a")?;
     machine.back_up()?;
     unpack(&machine)?;
+    machine.sh("mv /run/mysqld/{mysqld,elsewhere}.sock")?;
     assert!(machine.fails(steps().block_with("--copy-back"))?.contains("first stop the server"));
     assert_eq!(machine.sh("find /var/lib/mysql -maxdepth 1 -name 'restore-*'")?, "");
     Ok(())
