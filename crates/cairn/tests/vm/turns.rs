@@ -36,9 +36,16 @@ fn guests_that_two_others_kept_waiting_are_reported_and_get_a_lane_next_time() -
             Ok((held.len() == 2).then_some(held))
         });
         signal(run.pid(), Signal::TERM);
+        // Until the hook is released, only the signal can make the run let go of them.
+        let heeded = wait_for("the signal to be heeded", || {
+            Ok(guests
+                .iter()
+                .try_fold(true, |all, guest| anyhow::Ok(all && guest.is_released()?))?
+                .then_some(()))
+        });
         hooks.disarm(HELD)?;
         hooks.release(HELD)?;
-        run.wait().and(held)
+        run.wait().and(heeded).and(held)
     };
     let is_reported =
         || anyhow::Ok(rig.host.json(&["job", "list", "--troubled"])?.to_string().contains("list-of-guests"));
