@@ -7,17 +7,57 @@ use super::{
 };
 
 #[test]
+fn an_operator_sees_whose_backup_has_failed() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (hit, spared) = (cluster.host("hit1")?, cluster.host("spared1")?);
+    let dump = |host: &Client, script| {
+        host.run(&["backup", "--job=shop", "--stdin-from-command", "--", "sh", "-c", script])
+    };
+    dump(&hit, "echo rows")?.ok()?;
+    dump(&spared, "echo rows")?.ok()?;
+    assert_eq!(dump(&hit, "echo half; exit 7")?.code, Some(1));
+    let file = cluster.path("data/file");
+    cairn_lab::fleet::write(&file, b"content")?;
+    let lacking = hit.run(&["backup", "--job=homes", text(&file), text(&cluster.path("gone"))])?;
+    assert_eq!(lacking.code, Some(3), "{lacking:?}");
+
+    let server = console(&cluster)?;
+    let browser = signed_in(&server, &server.staff_token(&["Olga"])?, "In the last hour")?;
+    let overview = browser.see("1 host failed: hit1")?;
+    let top = overview.split("Failed and late jobs").next().unwrap_or_default();
+    for count in ["1 needs a look", "2 complete", "1 incomplete", "1 failed"] {
+        assert!(top.contains(count), "{count} isn't in {top}");
+    }
+    browser.press("Show these hosts", ENTER)?;
+    let hosts = browser.see("Last upload")?;
+    assert!(hosts.contains("hit1") && !hosts.contains("spared1"), "{hosts}");
+    browser.press("Jobs", ENTER)?;
+    let jobs = browser.see("The jobs were read on")?;
+    let row = |job: &str| jobs.split("hit1").find(|row| row.contains(job)).unwrap_or_default();
+    assert!(row("shop").contains("failed") && row("homes").contains("incomplete"), "{jobs}");
+    assert!(!jobs.contains("spared1"), "{jobs}");
+    Ok(())
+}
+
+#[test]
 fn an_operator_searches_the_audit_record() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
-    let admin = cluster.admin();
+    let (admin, file) = (cluster.admin(), cluster.path("robot"));
+    admin.run(&["operator", "add", "robot", "--role=enrol", "--out", text(&file)])?.ok()?;
+    let robot = Client { config: file, ..admin.clone() };
+    robot.run(&["host", "add", "early1", "--out", text(&cluster.path("early1"))])?.ok()?;
     cluster.host("web1")?;
     admin.run(&["host", "revoke", "web1"])?.ok()?;
     let server = console(&cluster)?;
     let browser = signed_in(&server, &server.staff_token(&["Olga"])?, "In the last hour")?;
     browser.press("Audit record", ENTER)?;
     browser.see("host revoke")?;
-    browser.press("Done by", &format!("web1{ENTER}"))?;
-    wait_for("the search", || Ok((!browser.see("Done by")?.contains("host revoke")).then_some(())))
+    // This page doesn't load itself again, so only the search's result can have a later event.
+    robot.run(&["host", "add", "late1", "--out", text(&cluster.path("late1"))])?.ok()?;
+    browser.press("Done by", &format!("robot{ENTER}"))?;
+    let found = browser.see("late1")?;
+    assert!(found.contains("early1") && !found.contains("host revoke"), "{found}");
+    Ok(())
 }
 
 #[test]
