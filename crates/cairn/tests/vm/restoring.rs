@@ -112,16 +112,15 @@ fn a_disk_that_comes_back_in_the_clear_is_named() -> Result<()> {
     Ok(())
 }
 
+/// An expected failure: once the backup exits 0, demand that instead.
 #[test]
-#[should_panic(expected = "it has no state to save")]
-fn a_guest_with_a_tpm_that_has_never_run_is_saved_before_libvirt_has_a_folder_for_tpms() {
-    let (true, Some(libvirt)) = (has("swtpm swtpm_setup").unwrap(), Libvirt::start().unwrap()) else {
-        panic!("skipped, so it has no state to save");
-    };
-    libvirt.define("g", &["vda.qcow2"]).unwrap();
-    libvirt.edit(WITH_TPM).unwrap();
-    libvirt.rig.sh("rm -rf l/libvirt/qemu/swtpm").unwrap();
-    let ended = Process::run(&mut libvirt.rig.command("backup", "g", &[])).unwrap();
-    assert!(ended.code == Some(0) || ended.stderr.contains("its first start mends that"), "{ended:?}");
-    assert_eq!(ended.code, Some(0), "it has no state to save");
+fn a_guest_with_a_tpm_that_has_never_run_is_saved_before_libvirt_has_a_folder_for_tpms() -> Result<()> {
+    let (true, Some(libvirt)) = (has("swtpm swtpm_setup")?, Libvirt::start()?) else { return Ok(()) };
+    libvirt.define("g", &["vda.qcow2"])?;
+    libvirt.edit(WITH_TPM)?;
+    libvirt.rig.sh("rm -rf l/libvirt/qemu/swtpm")?;
+    let ended = Process::run(&mut libvirt.rig.command("backup", "g", &[]))?;
+    assert_ne!(ended.code, Some(0), "the known issue didn't show");
+    assert!(ended.code == Some(3) && ended.stderr.contains("its first start mends that"), "{ended:?}");
+    Ok(())
 }

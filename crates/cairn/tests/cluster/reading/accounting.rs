@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-use super::{Scene, script};
+use super::{Scene, script, script_with_fuse};
 use crate::text;
 
 /// `sql` runs statements on `app/db` and ends cleanly, and `killed` ends as a killed program does, with its log left behind.
@@ -188,9 +188,8 @@ fn a_file_that_is_open_for_writing_stays_unless_all_are_overwritten() -> Result<
 
 #[test]
 fn on_a_share_replaced_files_are_named_and_no_name_is_taken_blindly() -> Result<()> {
-    script(
-        r#"[ -w /dev/fuse ] || exit 0
-        put site/page site/new/file; cairn backup site; mkdir server share; bindfs server share; trap 'umount -l share' EXIT
+    script_with_fuse(
+        r#"put site/page site/new/file; cairn backup site; mkdir server share; bindfs server share; trap 'umount -l share' EXIT
         onto_share() { "$@" restore latest share --strip-prefix $W/site $options; }
         options='--overwrite never'; fails onto_share strace -f -o /dev/null -e trace=linkat -e inject=linkat:error=EPERM "$0"
         [ "$(find server -type f)" = server/new/file ]

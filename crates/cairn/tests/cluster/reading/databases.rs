@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{accounting::SQLITE, script, setting_aside::KILLING};
+use super::{accounting::SQLITE, script, script_with_fuse, setting_aside::KILLING};
 
 /// `each_kill COMMAND` calls `prepare`, kills the command at one of its calls that change a name, and then calls `judge`, until
 /// there is no later call. `seen` is what a program would find in a copy: a count of rows, or `refused`.
@@ -34,12 +34,11 @@ fn after_a_kill_a_program_finds_one_whole_database_or_fails_and_harms_nothing() 
 
 #[test]
 fn nor_does_it_find_a_mix_on_a_share() -> Result<()> {
-    let body = r#"[ -w /dev/fuse ] || exit 0
-        mv app server; mkdir app; bindfs -o attr_timeout=0,entry_timeout=0 server app; trap 'umount -l app' EXIT
+    let body = r#"mv app server; mkdir app; bindfs -o attr_timeout=0,entry_timeout=0 server app; trap 'umount -l app' EXIT
         prepare() { find app -mindepth 1 -delete; cp -a ../later/. app; }
         judge() { seen | grep -Ex '2|4|refused'; in_place; [ $(rows) = 2 ]; }
         each_kill "$0" restore latest $W --strip-prefix $W; [ "$(ls -A app | xargs)" = 'db db-notes db-shm db-wal' ]"#;
-    script(&[SQLITE, KILLS, body].concat())
+    script_with_fuse(&[SQLITE, KILLS, body].concat())
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::script;
+use super::{script, script_with_fuse};
 
 /// A failed write leaves the same difference between the cache and the disk.
 #[test]
@@ -106,9 +106,8 @@ fn latest_passes_over_another_jobs_damaged_snapshot() -> Result<()> {
 
 #[test]
 fn root_mounts_on_the_folder_that_it_has_checked_and_not_on_its_name() -> Result<()> {
-    script(
-        r#"[ -w /dev/fuse ] || exit 0
-        put notes; cairn backup notes; mkdir point
+    script_with_fuse(
+        r#"put notes; cairn backup notes; mkdir point
         strace -f -o ../trace -e mount "$0" mount latest $W/point &
         until [ -e point$W/notes ]; do kill -0 $!; sleep 0.1; done
         umount point; wait $!; grep 'mount(.*"/proc/self/fd/' ../trace"#,

@@ -109,6 +109,14 @@ fn script(body: &str) -> Result<()> {
     Ok(())
 }
 
+fn script_with_fuse(body: &str) -> Result<()> {
+    if std::fs::File::options().read(true).write(true).open("/dev/fuse").is_err() {
+        eprintln!("skipped: this machine has no FUSE");
+        return Ok(());
+    }
+    script(body)
+}
+
 fn is_root() -> bool {
     rustix::process::geteuid().is_root()
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use cairn_lab::fleet::noise;
 
-use super::{Scene, checking::rot_chunk, script, targets::shell_as_root};
+use super::{Scene, checking::rot_chunk, script, script_with_fuse, targets::shell_as_root};
 
 #[test]
 fn behind_a_parent_that_has_become_a_symlink_files_are_only_added() -> Result<()> {
@@ -60,9 +60,8 @@ fn a_letter_in_a_pattern_matches_no_letter_with_an_accent() -> Result<()> {
 
 #[test]
 fn files_that_are_deleted_on_a_share_are_named() -> Result<()> {
-    script(
-        r#"[ -w /dev/fuse ] || exit 0
-        put server/page; mkdir site; bindfs server site; trap 'umount -l site' EXIT; cairn backup site; put site/log
+    script_with_fuse(
+        r#"put server/page; mkdir site; bindfs server site; trap 'umount -l site' EXIT; cairn backup site; put site/log
         in_place --delete 2>../said; grep 'site/log is deleted or replaced on a share' ../said"#,
     )
 }
