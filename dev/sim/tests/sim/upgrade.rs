@@ -426,6 +426,11 @@ fn nor_does_it_in_a_store_of_level_5_or_6() {
     assert!(cut_at_every_write("level5-erased") > 10 && cut_at_every_write("level6-noted") > 10);
 }
 
+#[test]
+fn nor_does_it_in_a_store_of_level_7() {
+    assert!(cut_at_every_write("level7-noted") > 10);
+}
+
 /// Returns the number of cuts.
 fn cut_at_every_write(fixture: &str) -> usize {
     let (fixture, next) = (Fixture::unpack(fixture), AtomicUsize::new(0));
