@@ -216,6 +216,7 @@ pub async fn end_schedule(call: &Call, address: Option<Address>) -> Result<Sched
     call.credential()?.admin()?;
     let (ledger, url) = (call.ledger()?, address.map(|address| address.to_string()));
     let all = Vec::from_iter(ledger.ask(GetMirroring).await?.0.schedules().cloned());
+    ledger.env().step("mirror.schedules_read").await;
     let names = escape(Vec::from_iter(all.iter().map(|it| &*it.url)).join(", "));
     ensure!(url.is_some() || all.len() <= 1, Invalid, "name the mirror whose schedule is to end: {names}");
     let (mut ended, others): (Vec<_>, Vec<_>) =

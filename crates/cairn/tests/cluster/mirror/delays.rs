@@ -125,6 +125,27 @@ fn a_schedule_keeps_the_settings_that_are_not_named() -> Result<()> {
 }
 
 #[test]
+fn ending_the_only_schedule_spares_one_that_is_set_meanwhile() -> Result<()> {
+    const READ: &str = "mirror.schedules_read";
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, old), hooks) = (cluster.admin(), in_folder(&cluster), cluster.hooks());
+    admin.wait_upgraded()?;
+    fs::create_dir(cluster.path("new"))?;
+    let new = format!("file://{}", crate::text(&cluster.path("new")));
+    admin.json(&["mirror", "schedule", &old])?;
+    hooks.arm(READ)?;
+    let ending = Process::start(&mut admin.command(&["mirror", "schedule", &old, "--off"]))?;
+    hooks.reached(READ)?;
+    admin.json(&["mirror", "schedule", &new])?;
+    hooks.release(READ)?;
+    ending.wait()?.ok()?;
+    let refused = admin.run(&["mirror", "schedule", &old, "--off"])?;
+    let is_left = refused.stderr.contains(&format!("only these mirrors are scheduled: {new}"));
+    assert!(refused.code == Some(1) && is_left, "{refused:?}");
+    Ok(())
+}
+
+#[test]
 fn a_revocation_reaches_a_mirror_whose_first_push_is_about_to_commit() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, host, (_, url), hooks) =

@@ -85,6 +85,21 @@ fn a_foreign_key_an_odd_refusal_and_an_endless_listing_harm_no_node() -> Result<
 }
 
 #[test]
+fn a_push_that_tries_again_says_why_while_it_waits() -> Result<()> {
+    let s3 = S3::start()?;
+    let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;
+    cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    *s3.front.quirk.lock() = Some(Quirk::GivesWrongStatus);
+    let pushing = Process::start(&mut cluster.admin().command(&["mirror", "push", URL]))?;
+    let said = cairn_lab::harness::wait_for("the cause", || {
+        Ok(Some(pushing.stderr()?).filter(|said| said.ends_with('\n')))
+    })?;
+    assert!(said.contains("and tries again") && said.contains("non-partial response"), "{said}");
+    *s3.front.quirk.lock() = None;
+    pushing.wait()?.ok().map(drop)
+}
+
+#[test]
 fn a_push_outlasts_an_outage_that_begins_while_it_sends() -> Result<()> {
     let s3 = S3::start()?;
     let cluster = crate::start(ClusterSpec { variables: s3.variables(true), ..ClusterSpec::nodes(1) })?;

@@ -41,6 +41,8 @@ pub enum Quirk {
     RepeatsPage,
     /// With a reply that the library doesn't try again after.
     FailsAtOnce,
+    /// It answers a request for a range with the status 200.
+    GivesWrongStatus,
     /// Packs of over 500 kB can be listed, but not read.
     Archives,
     /// It takes no pack that would bring it to more bytes.
@@ -241,6 +243,13 @@ impl Front {
                 return reply(
                     "<ListBucketResult><NextContinuationToken>t</NextContinuationToken></ListBucketResult>",
                 );
+            }
+            Some(Quirk::GivesWrongStatus) if request.headers().contains_key("range") => {
+                let mut answer = service.call(request.map(Body::from)).await.unwrap();
+                if answer.status() == 206 {
+                    *answer.status_mut() = hyper::StatusCode::OK;
+                }
+                return Ok(answer);
             }
             Some(Quirk::FailsAtOnce) => return Ok(refusal(400, "RequestTimeout", "")),
             Some(Quirk::Archives) if method == Method::GET && is_pack && is_large() => {
