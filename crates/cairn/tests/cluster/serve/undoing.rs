@@ -408,6 +408,28 @@ fn on_fuse_tasks_ask_for_a_restart_and_an_undo_gives_times_back() -> Result<()> 
 }
 
 #[test]
+fn on_fuse_a_task_that_only_deletes_asks_for_a_restart_too() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "mkdir home/ann/logs; echo saved >home/ann/logs/old")?;
+    if site.shell(0, "bindfs home/ann/logs home/ann/logs").is_err() {
+        eprintln!("skipped: it takes FUSE and bindfs");
+        return Ok(());
+    }
+    let roll_back = || {
+        // Nothing is deleted in a mount that the backup didn't enter.
+        site.web.run(&["backup", "--job=homes", &site.home("ann"), &site.home("ann/logs")])?.ok()?;
+        let idle = site.restore("1", "replace", "ann/logs")?;
+        site.shell(ANN, "echo first >home/ann/logs/orders")?;
+        anyhow::Ok([idle, site.restore("2", "replace", "ann/logs")?])
+    };
+    let tasks = roll_back();
+    let left = site.shell(0, "umount --lazy home/ann/logs; ls -A home/ann/logs")?;
+    let ends = tasks?.map(|task| json!([task["state"], task["deleted"], task["needs_restart"]]));
+    assert_eq!((ends, &*left), ([json!(["done", 0, false]), json!(["done", 1, true])], "old\n"));
+    Ok(())
+}
+
+#[test]
 fn a_file_that_a_program_has_open_for_writing_is_neither_replaced_nor_removed() -> Result<()> {
     use std::io::Write;
 
