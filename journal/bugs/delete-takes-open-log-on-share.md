@@ -6,4 +6,4 @@
 
 **Fix.** Deleting makes it too, in a restore and in an undo. A share can't tell who has a file open, so the file still goes.
 
-**Test.** `files_that_are_deleted_on_a_share_are_named`, in `crates/cairn/tests/cluster/reading/sparing.rs`.
+**Tests.** `files_that_are_deleted_on_a_share_are_named`, in `crates/cairn/tests/cluster/reading/sparing.rs`, and `on_fuse_a_task_that_only_deletes_asks_for_a_restart_too`.

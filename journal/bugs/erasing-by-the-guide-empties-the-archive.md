@@ -11,4 +11,4 @@ This is also `schedule-undoes-longer-delay`, `schedule-undoes-longer-delay-of-pu
 
 **Fix.** [A mirror has one delay](../one-delay-for-each-mirror.md). A push that shortens it names what would go and needs `--yes`, and one that finds it lengthened before its commit starts again. `schedule` carries over what it isn't given, and `--off` names its mirror.
 
-**Tests.** Those of `mirror/delays.rs`, and `a_mirror_has_one_delay_which_no_schedule_or_push_shortens`. The race of `--off` has none.
+**Tests.** Those of `mirror/delays.rs`, and `a_mirror_has_one_delay_which_no_schedule_or_push_shortens`.

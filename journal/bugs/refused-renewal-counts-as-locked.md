@@ -12,4 +12,4 @@ Against a server that ignores ranges, a push tried again for minutes and printed
 **Fix.** A refusal counts as done only if the object turns out to be gone. A foreign 404 counts as a refusal to say, which is an alarm only while a lock that pushes have kept up still runs. The waiting command prints why an attempt failed.
 A wrong status still counts as an outage, since a gateway's page for a passing one looks the same.
 
-**Test.** `a_push_is_incomplete_if_the_server_or_a_gateway_keeps_it_from_renewing_the_lock`.
+**Tests.** `a_push_is_incomplete_if_the_server_or_a_gateway_keeps_it_from_renewing_the_lock` and `a_push_that_tries_again_says_why_while_it_waits`.
