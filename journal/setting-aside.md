@@ -50,6 +50,7 @@ A file's name in there has a hash of the inode, kind, size and time of the file 
 The inode is needed, as an old file may have the restored one's size and time. The folders above get empty closed folders, since the next restore doesn't enter what `--delete` had begun to empty.
 
 A kill while the old files are being discarded mustn't let the next restore put back only a database's log. So each closed folder first gets the sticky bit, which takes no room on a full disk.
+The topmost get it before anything is discarded, and it holds for all below.
 
 An SQLite database goes back with all its logs or not at all. Empty records name the logs that the restore added, and the parts that were there before. Any other log that holds data was written after the kill.
 

@@ -229,7 +229,7 @@ pub async fn restore(
     for (path, name) in std::mem::take(&mut *selection.renamed.lock()) {
         report(Notice::Remark(path, Remark::Renamed(name)));
     }
-    name_excluded_logs(tree, &selection, report).await
+    job.progress.unless_interrupted(name_excluded_logs(tree, &selection, report)).await
 }
 
 /// Reports each database that the selection has without a log that holds some of its rows.

@@ -1,6 +1,6 @@
 //! What a restore tells its caller.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use cairn_core::{Error, Result, ensure, error};
 use cairn_snapshot::read::{Difference, SnapshotPath, View};
@@ -23,6 +23,8 @@ pub struct Progress {
     is_interrupted: watch::Sender<bool>,
     /// Whether it has files aside that it has yet to put back or discard.
     pub(super) must_tidy: watch::Sender<bool>,
+    /// All is restored, and the old files are going, so an interrupt comes too late.
+    pub(super) is_whole: AtomicBool,
 }
 
 impl Progress {
@@ -46,6 +48,9 @@ impl Progress {
     /// An interrupted restore is worth waiting for until then, however many files it has to put back.
     pub async fn until_tidy(&self) {
         let _ = self.must_tidy.subscribe().wait_for(|&must_tidy| !must_tidy).await;
+        if self.is_whole.load(Relaxed) {
+            std::future::pending().await
+        }
     }
 
     pub(super) async fn until_interrupted(&self) {
@@ -62,7 +67,7 @@ impl Progress {
     }
 
     pub fn ensure_wanted(&self) -> Result<()> {
-        ensure!(!*self.is_interrupted.borrow(), Interrupted, "{INTERRUPTED}");
+        ensure!(!*self.is_interrupted.borrow() || self.is_whole.load(Relaxed), Interrupted, "{INTERRUPTED}");
         Ok(())
     }
 }

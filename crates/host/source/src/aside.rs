@@ -9,13 +9,13 @@ pub fn name(process: u32, number: u64) -> Vec<u8> {
     format!("{PREFIX}{process}-{number:016x}-{check:08x}").into_bytes()
 }
 
-/// The id of the process that has made it, if this is the name of a closed folder.
-pub fn maker_of(found: &[u8]) -> Option<u32> {
+/// The id of the process that has made it, and its number, if this is the name of a closed folder.
+pub fn parse(found: &[u8]) -> Option<(u32, u64)> {
     let mut fields = str::from_utf8(found.strip_prefix(PREFIX.as_bytes())?).ok()?.split('-');
     let (process, number) = (fields.next()?.parse().ok()?, u64::from_str_radix(fields.next()?, 16).ok()?);
-    (name(process, number) == found).then_some(process)
+    (name(process, number) == found).then_some((process, number))
 }
 
 pub fn is_closed_folder(name: &[u8]) -> bool {
-    maker_of(name).is_some()
+    parse(name).is_some()
 }

@@ -83,3 +83,53 @@ fn an_interrupted_restore_waits_for_a_slow_disk_to_put_files_back() -> Result<()
         while [ -e site/stranger ]; do kill -0 $!; sleep .05; done; kill -TERM $(cat /proc/$!/task/$!/children)
         fails wait $!; [ "$(ls -A site | xargs)" = 'a b stranger' ]"#)
 }
+
+/// `hack` changes a file in each of three folders, and adds one.
+const CUSTOMERS: &str = r#"
+    put srv/ann/index srv/ann/lib/db srv/bob/photo srv/bob/page; cairn backup srv; cp -a srv ../saved
+    hack() { echo hacked | tee srv/ann/index srv/ann/lib/db srv/ann/shell srv/bob/page; }
+"#;
+
+#[test]
+fn a_restore_that_was_killed_while_it_discarded_is_never_taken_back() -> Result<()> {
+    let body = r#"for next in "in_place" "cairn restore latest $W/srv/ann --strip-prefix $W/srv/ann"; do
+            hack
+            ! strace -f -o /dev/null -e trace=unlinkat -e inject=unlinkat:signal=KILL "$0" restore latest $W --strip-prefix $W --delete
+            [ -e srv/ann/.cairn-aside-*/d.shell ]; $next --exclude index --exclude db; diff -r srv/ann ../saved/ann
+            in_place; diff -r srv ../saved
+        done"#;
+    run(&[CUSTOMERS, body].concat())
+}
+
+#[test]
+fn a_restore_of_one_path_puts_nothing_back_beside_it() -> Result<()> {
+    let body = r#"hack; killed_at_end --delete; rm srv/bob/photo
+        in_place --path $W/srv/bob/photo --overwrite never 2>../said; grep 'srv/.cairn-aside.*first puts them back' ../said
+        diff -r -x '.cairn-aside-*' srv ../saved
+        in_place --path $W/srv/bob --overwrite never; grep hacked srv/bob/page; diff -r -x '.cairn-aside-*' srv/ann ../saved/ann
+        in_place --overwrite never; [ $(grep -rl hacked srv | wc -l) = 4 -a -z "$(find srv -name '.cairn-*')" ]"#;
+    run(&[CUSTOMERS, body].concat())
+}
+
+#[test]
+fn a_restore_in_a_container_counts_as_ended_once_it_is_killed_and_no_sooner() -> Result<()> {
+    let body = r#"hack; : >../trace; contained='unshare --pid --fork --mount-proc'
+        strace -f -o ../trace -e trace=renameat2 -e inject=renameat2:signal=STOP:when=2 $contained "$0" restore latest $W --strip-prefix $W --delete &
+        tracer=$!; until grep -q 'stopped by' ../trace; do kill -0 $tracer; sleep .05; done
+        child() { xargs </proc/$1/task/$1/children; }; paused=$(child $(child $tracer)); trap 'kill -KILL $paused || :' EXIT
+        for place in '' "$contained"; do
+            fails $place "$0" restore latest $W --strip-prefix $W --overwrite never 2>../said; grep 'another restore' ../said
+        done
+        kill -KILL $paused; trap - EXIT; wait $tracer || :
+        in_place --overwrite never; [ $(grep -rl hacked srv | wc -l) = 4 -a -z "$(find srv -name '.cairn-aside-*')" ]"#;
+    run(&[CUSTOMERS, body].concat())
+}
+
+#[test]
+fn an_interrupt_while_the_old_files_are_discarded_comes_too_late() -> Result<()> {
+    let body = r#"hack
+        : >../trace; strace -f -o ../trace -e trace=fchmod -e inject=fchmod:delay_exit=2s "$0" restore latest $W --strip-prefix $W --delete &
+        until grep -q fchmod ../trace; do kill -0 $!; sleep .05; done; kill -TERM $(cat /proc/$!/task/$!/children)
+        wait $!; diff -r srv ../saved"#;
+    run(&[CUSTOMERS, body].concat())
+}

@@ -46,14 +46,18 @@ impl Claims {
             let asking = held.get(identity).map_or(opened.as_fd(), |own| own.as_fd());
             is_byte_marked(asking, reach as u32).unwrap_or(false)
         };
-        let mut upwards = std::iter::successors(open(folder, ".", OFlags::RDONLY), |(identity, below)| {
-            let above = |access| open(below.as_fd(), "..", access);
-            above(OFlags::RDONLY).or_else(|| above(OFlags::PATH)).filter(|above| above.0 != *identity)
-        })
-        .peekable();
+        let mut upwards = upwards(folder).peekable();
         upwards.peek().is_some_and(|own| is_claimed(own, Reach::Folder))
             || upwards.any(|folder| is_claimed(&folder, Reach::Tree))
     }
+}
+
+/// The folder and all above it, each with its device and inode.
+pub fn upwards(folder: BorrowedFd) -> impl Iterator<Item = ((u64, u64), OwnedFd)> {
+    std::iter::successors(open(folder, ".", OFlags::RDONLY), |(identity, below)| {
+        let above = |access| open(below.as_fd(), "..", access);
+        above(OFlags::RDONLY).or_else(|| above(OFlags::PATH)).filter(|above| above.0 != *identity)
+    })
 }
 
 fn open(folder: BorrowedFd, name: &str, access: OFlags) -> Option<((u64, u64), OwnedFd)> {

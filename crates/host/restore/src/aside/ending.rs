@@ -11,6 +11,7 @@ use std::{
 use cairn_core::{Context, Error, Result, error, escape};
 use cairn_env::Env;
 use cairn_snapshot::read::SnapshotPath;
+use cairn_source::inspect::Status;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustix::{
@@ -19,7 +20,9 @@ use rustix::{
 };
 
 use super::{
-    Aside, Holder, move_to_free, open_closed,
+    Aside, Holder,
+    claims::upwards,
+    move_to_free, open_closed,
     putting_back::put_back,
     quietly,
     record::{self, Reason},
@@ -32,8 +35,8 @@ use crate::{
 };
 
 /// A closed folder gets this bit before its first file is discarded, so that no later restore puts back only the rest.
-/// Unlike a name, a mode needs no room.
-pub const IS_SPENT: Mode = Mode::SVTX;
+/// It holds for the same restore's closed folders below too. Unlike a name, a mode needs no room.
+const IS_SPENT: Mode = Mode::SVTX;
 /// How many folders a thread takes at a time.
 const LOT_FOLDERS: usize = 8;
 
@@ -56,6 +59,10 @@ impl Aside {
         mut report: impl FnMut(Notice),
     ) -> Result<()> {
         self.progress.must_tidy.send_replace(true);
+        if ending == Ending::Discard {
+            self.progress.is_whole.store(true, Relaxed);
+            self.spend_tops(env, tools).await;
+        }
         let mut holders = Vec::from_iter(std::mem::take(&mut self.folders.lock().by_identity).into_values());
         let file_systems = holders.iter().filter_map(|it| Some(it.place.entered.get()?.file_system.clone()));
         let file_systems: HashMap<_, _> = file_systems.map(|it| (Arc::as_ptr(&it).addr(), it)).collect();
@@ -87,6 +94,39 @@ impl Aside {
         self.progress.must_tidy.send_replace(false);
         synced
     }
+
+    /// Records that the restore has succeeded, before the lowest folders show it.
+    async fn spend_tops(&self, env: &Env, tools: &Arc<Tools>) {
+        let tops = {
+            let holders = &self.folders.lock().by_identity;
+            let is_led_to = |place: &Place| {
+                let both = place.entered.get().zip(place.parent.as_deref().and_then(identity_of));
+                both.is_some_and(|(own, above)| {
+                    own.detour.is_none() && own.identity.0 == above.0 && holders.contains_key(&above)
+                })
+            };
+            Vec::from_iter(holders.values().filter(|it| !is_led_to(&it.place)).map(|it| it.place.clone()))
+        };
+        let (tools, name) = (tools.clone(), self.name.clone());
+        let spend = move |top: &Arc<Place>| -> io::Result<()> {
+            let folder = tools.target.folder(top, None)?;
+            Ok(fs::fchmod(open_closed(folder.as_fd(), &name)?.0, Mode::RWXU | IS_SPENT)?)
+        };
+        // What fails here fails again in that folder's turn, and is named then.
+        env.blocking(move || tops.iter().for_each(|top| _ = spend(top))).await;
+    }
+}
+
+/// Whether the restore that has made this closed folder had succeeded. No other user's folder can say so.
+pub fn is_spent(folder: BorrowedFd, name: &[u8]) -> bool {
+    let Ok(own) = Status::at(folder, name, false) else { return false };
+    let says_so = |found: Status| {
+        found.file_type.is_dir()
+            && found.uid() == own.uid()
+            && Mode::from_raw_mode(found.permissions().into()).contains(IS_SPENT)
+    };
+    says_so(own)
+        || upwards(folder).map_while(|(_, above)| Status::at(above.as_fd(), name, false).ok()).any(says_so)
 }
 
 fn identity_of(place: &Place) -> Option<(u64, u64)> {

@@ -8,23 +8,22 @@ use std::{
 
 use cairn_core::error;
 use cairn_snapshot::read::{Role, SnapshotPath};
-use cairn_source::inspect::Status;
 use cairn_sys::{Mounts, open_beneath};
 use parking_lot::{Mutex, RwLock};
 use rustix::{
     fs::{self, FileType, Mode, OFlags},
-    process::{Pid, geteuid, getpid},
+    process::geteuid,
 };
 
 use super::{
     DEEPEST, Ending,
     claims::{Claims, Reach},
-    closed_name,
-    ending::{Cleared, IS_SPENT, clear, has_problem, problem},
-    is_closed_folder, move_to_free, open_any_closed, quietly, record,
+    ending::{Cleared, clear, has_problem, is_spent, problem},
+    is_closed_folder,
+    maker::{closed_name, is_abandoned, is_own},
+    move_to_free, open_any_closed, quietly, record,
 };
 use crate::{
-    abandoned::has_ended,
     names,
     place::{NameInFolder, Place},
     progress::{Notice, Remark},
@@ -32,8 +31,9 @@ use crate::{
     target::Target,
 };
 
-const WAITS: &str =
-    "a killed restore has left replaced files here, and the next `cairn restore` first puts them back";
+const WAITS: &str = "a killed restore has left replaced files here, and the next `cairn restore` of this folder first puts them back";
+
+const IS_LITTER: &str = "a restore was killed while it discarded the replaced files here, and the next `cairn restore` of this folder does the rest";
 
 const CANT_PUT_BACK: &str = "can't put back the files that a killed restore has left here";
 
@@ -91,6 +91,24 @@ impl Leftovers {
         }
     }
 
+    /// Whether this closed folder would later take back some of this restore. In a folder that only leads to a path, most don't.
+    fn is_in_the_way(&self, folder: BorrowedFd, place: &Place, name: &[u8]) -> bool {
+        if self.restores(place) {
+            return true;
+        }
+        let path = place.path();
+        let beside = self.tops.iter().filter(|top| top.parent() == path);
+        let chosen = beside.filter_map(|top| top.components().last());
+        let chosen = HashSet::<&[u8]>::from_iter(chosen.flat_map(|name| [name, sqlite::split(name).0]));
+        let has_one = || -> io::Result<bool> {
+            let records = record::list(open_any_closed(folder, name)?.0.as_fd())?;
+            Ok(records
+                .iter()
+                .any(|it| chosen.contains(it.name()) || chosen.contains(sqlite::split(it.name()).0)))
+        };
+        !chosen.is_empty() && has_one().unwrap_or(true)
+    }
+
     /// `found` are the closed folders in `folder`. Returns whether anything may have changed.
     pub fn settle(
         &self,
@@ -102,14 +120,14 @@ impl Leftovers {
         let path = place.path();
         let is_at_stake = !self.is_dry && self.is_at_stake(place);
         found.retain(|name| {
-            let (is_abandoned, path) = (is_abandoned(folder, name), path.join(name));
+            let (is_abandoned, path) = (is_abandoned(folder, name, &self.claims), path.join(name));
+            let may_settle = !self.is_dry && !self.is_guarded;
             let notice = match is_abandoned {
-                true if !self.is_dry && !self.is_guarded => return true,
-                true if is_at_stake => problem(path, error!(Io, "{WAITS}")),
+                true if may_settle && self.is_in_the_way(folder, place, name) => return true,
+                true if is_spent(folder, name) => Notice::Remark(path, Remark::Left(IS_LITTER)),
+                true if is_at_stake && self.is_guarded => problem(path, error!(Io, "{WAITS}")),
                 true => Notice::Remark(path, Remark::Left(WAITS)),
-                false if is_at_stake && maker_of(name) != Some(getpid()) => {
-                    problem(path, error!(Io, "{IS_BUSY}"))
-                }
+                false if is_at_stake && !is_own(name) => problem(path, error!(Io, "{IS_BUSY}")),
                 false => return false,
             };
             self.notices.lock().push(notice);
@@ -135,7 +153,7 @@ impl Leftovers {
         path: &SnapshotPath,
         mut found: Vec<Vec<u8>>,
     ) -> u64 {
-        found.retain(|name| is_abandoned(folder, name));
+        found.retain(|name| is_abandoned(folder, name, &self.claims));
         if found.is_empty() {
             return 0;
         }
@@ -184,8 +202,8 @@ fn settle_one(
         let staying = Vec::from_iter(record::list(closed.as_fd())?.iter().map(|it| it.name().to_vec()));
         return Ok(Cleared { notices: vec![problem(path.join(name), error)], returned: 0, staying });
     }
-    let ending = if mode.contains(IS_SPENT) { Ending::Discard } else { Ending::PutBack };
-    // A restore in another container only seems to have ended. It misses the old name, and so doesn't report success.
+    let ending = if is_spent(folder, name) { Ending::Discard } else { Ending::PutBack };
+    // A restore whose claim can't be seen from here only seems to have ended. It misses the old name, and so doesn't report success.
     let ours = closed_name(number);
     let claim = || move_to_free(folder, name, folder, &ours);
     Ok(quietly(folder, || {
@@ -195,17 +213,6 @@ fn settle_one(
         };
         Ok(clear(folder, path, (name, closed.as_fd()), ending, leads_on))
     })?)
-}
-
-fn maker_of(name: &[u8]) -> Option<Pid> {
-    Pid::from_raw(cairn_source::aside::maker_of(name)?.try_into().ok()?)
-}
-
-fn is_abandoned(folder: BorrowedFd, name: &[u8]) -> bool {
-    maker_of(name).is_some_and(|pid| {
-        Status::at(folder, name, false)
-            .is_ok_and(|found| found.file_type.is_dir() && has_ended(pid, found.stamp.ctime))
-    })
 }
 
 /// The names that are wanted and may be those of folders.

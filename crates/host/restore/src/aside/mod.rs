@@ -10,6 +10,7 @@
 mod claims;
 mod ending;
 mod leftovers;
+mod maker;
 mod putting_back;
 mod record;
 
@@ -84,14 +85,10 @@ struct Holder {
     emptied: Vec<Box<[u8]>>,
 }
 
-fn closed_name(number: u64) -> Vec<u8> {
-    cairn_source::aside::name(std::process::id(), number)
-}
-
 impl Aside {
     pub fn new(unique_number: u64, is_whole_target: bool, progress: Arc<Progress>) -> Self {
         let (is_stopped, held_bytes, first_free_bytes, folders, added, made) = Default::default();
-        let name = closed_name(unique_number);
+        let name = maker::closed_name(unique_number);
         Self {
             name,
             is_whole_target,
