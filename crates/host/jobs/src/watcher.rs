@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    sync::{Arc, LazyLock, OnceLock, atomic::Ordering::Relaxed},
 };
 
 use cairn_content::report::{Counters, Flaw, LeftOut, Observer, Shortage};
@@ -88,6 +88,12 @@ impl Watcher {
     }
 }
 
+/// A record names only its first flaws, and a restore must know a torn copy, or it would replace a sound file with it.
+fn goes_first(path: &Path, problem: &str) -> bool {
+    static TORN: LazyLock<String> = LazyLock::new(|| Flaw::ChangedWhileRead.to_string());
+    problem == *TORN || path == Path::new("/")
+}
+
 impl Observer for Watcher {
     fn counters(&self) -> &Counters {
         &self.counters
@@ -101,6 +107,13 @@ impl Observer for Watcher {
     fn flaw(&self, path: &Path, flaw: &Flaw) {
         self.listener.hear(Notice::Flaw { path: path.into(), problem: flaw.to_string() });
         let mut flaws = self.flaws.lock();
+        if flaws.len() >= MAX_LISTED_FLAWS
+            && matches!(flaw, Flaw::ChangedWhileRead)
+            && let Some(spared) = flaws.iter().rfind(|(path, problem)| !goes_first(path, problem))
+        {
+            let spared = spared.0.clone();
+            flaws.remove(&spared);
+        }
         if flaws.len() < MAX_LISTED_FLAWS {
             flaws.insert(path.into(), flaw.to_string());
         }
@@ -138,7 +151,10 @@ impl Observer for Watcher {
             path: path.as_os_str().as_bytes().into(),
             problem: problem.clone(),
         };
-        self.flaws.lock().iter().map(file).collect()
+        let flaws = self.flaws.lock();
+        let (first, others): (Vec<_>, Vec<_>) =
+            flaws.iter().partition(|(path, problem)| goes_first(path, problem));
+        first.into_iter().chain(others).map(file).collect()
     }
 
     fn losses(&self, losses: &[Loss]) {
@@ -158,4 +174,20 @@ impl Observer for Watcher {
     fn interruption(&self) -> Error {
         self.interruption.get().cloned().unwrap_or_else(cairn_client::passes::interrupted)
     }
+}
+
+#[test]
+fn torn_files_are_named_before_any_number_of_unreadable_ones() {
+    struct Deaf;
+    impl Listener for Deaf {
+        fn hear(&self, _: Notice) {}
+    }
+    let watcher = Watcher::new(Arc::new(Deaf), Verbosity::default(), Some("a doubt".into()));
+    watcher.begin_pass();
+    for number in 0..2 * MAX_LISTED_FLAWS {
+        watcher.flaw(format!("/sessions/{number}").as_ref(), &rustix::io::Errno::ACCESS.into());
+    }
+    watcher.flaw("/table".as_ref(), &Flaw::ChangedWhileRead);
+    let paths = Vec::from_iter(watcher.first_flaws().into_iter().map(|flaw| flaw.path));
+    assert!(paths.len() == MAX_LISTED_FLAWS && paths[0] == b"/" && paths[1] == b"/table");
 }
