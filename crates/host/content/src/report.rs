@@ -66,6 +66,10 @@ pub enum Flaw {
     VolumeSnapshot(Error),
     /// It is saved, and holds what an unfinished restore has taken from the folder above.
     SetAside,
+    /// It is saved, and is the symlink that an unfinished restore has put in a database's place.
+    Placeholder,
+    /// It is an SQLite database, and is saved without this log.
+    LogLeftOut(PathBuf),
 }
 
 impl<E: Into<io::Error>> From<E> for Flaw {
@@ -114,6 +118,14 @@ impl fmt::Display for Flaw {
             Self::SetAside => f.write_str(
                 "a restore is under way here, or was killed, and keeps the files that it has replaced or deleted in this \
                  folder; run it again, which first puts them back, or rename the folder to keep them there",
+            ),
+            Self::Placeholder => f.write_str(
+                "this database isn't saved: a restore or an undo is replacing it, or was killed while it did; run that again",
+            ),
+            Self::LogLeftOut(log) => write!(
+                f,
+                "this SQLite database may lack rows or be corrupt, as it is saved without {log:?}; back up the folder \
+                 that holds both instead, or exclude the log"
             ),
             Self::VolumeSnapshot(cause) => cause.fmt(f),
             Self::ChangedWhileRead => f.write_str("changed while it was read"),

@@ -121,6 +121,11 @@ pub fn is_placeholder(folder: BorrowedFd, name: &[u8]) -> bool {
     inspect::link_target(folder, name).is_ok_and(|target| target == NOWHERE)
 }
 
+/// Most other files are known by their status, without a call.
+pub fn may_be_placeholder(file: &Status) -> bool {
+    file.file_type.is_symlink() && file.size == NOWHERE.len() as u64
+}
+
 pub fn make_placeholder(folder: BorrowedFd, name: &[u8]) -> Result<(), Errno> {
     rustix::fs::symlinkat(NOWHERE, folder, name)
 }

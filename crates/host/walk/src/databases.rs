@@ -26,12 +26,13 @@ use cairn_format::{
     tree::{Entry, Kind},
 };
 use cairn_source::{
-    inspect::Status,
+    inspect::{self, Status},
     sqlite::{self, SHARED_MEMORY, SUFFIXES},
     trust::Clock,
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::fs::{CWD, OFlags};
 
 use super::{
     Walked,
@@ -193,12 +194,46 @@ impl<'a> Worker<'_, 'a> {
 
     /// Whoever names a database means its logs too, which no listing brings in.
     pub fn note_named_database(&self, site: &Site, name: &[u8], seen: &Seen) {
-        if !site.standing.is_wanted
-            && seen.standing.is_named()
-            && sqlite::may_be_database(&seen.status)
-            && (1..SHARED_MEMORY).any(|part| sqlite::holds_data(site.directory, name, part))
-        {
+        if site.standing.is_wanted || !seen.standing.is_named() || !sqlite::may_be_database(&seen.status) {
+            return;
+        }
+        if seen.standing.follows_symlink {
+            if let Some(log) = self.log_out_of_reach(site, name, seen) {
+                self.flaw(site.folder, name, Flaw::LogLeftOut(log));
+            }
+        } else if (1..SHARED_MEMORY).any(|part| sqlite::holds_data(site.directory, name, part)) {
             self.moves.databases.note(site.folder, name, None);
+        }
+    }
+
+    /// A file that is read through a symlink, or from a volume's snapshot, comes without the folder that has its logs.
+    fn log_out_of_reach(&self, site: &Site, name: &[u8], seen: &Seen) -> Option<PathBuf> {
+        let live = match seen.standing.stand_in() {
+            Some(_) => site.folder.path_of(name),
+            None => site.folder.location_of(name),
+        };
+        let real = live.canonicalize().ok()?;
+        let (above, real_name) = (real.parent()?, real.file_name()?.as_bytes());
+        let folder = inspect::open(CWD, above.as_os_str().as_bytes(), OFlags::PATH).ok()?;
+        let (logs, real_logs) = (sqlite::names_of(name), sqlite::names_of(real_name));
+        let is_excluded = |part: usize| {
+            self.scope.filter.patterns.as_ref().is_some_and(|patterns| {
+                let behind = patterns.reach(above.iter().skip(1).map(OsStr::as_bytes));
+                patterns.rules(site.progress, &logs[part]).exclude(false)
+                    || patterns.rules(&behind, &real_logs[part]).exclude(false)
+            })
+        };
+        let is_missed = |&part: &usize| {
+            sqlite::holds_data(folder.as_fd(), real_name, part)
+                && !site.standing.child(&logs[part]).is_named()
+                && !is_excluded(part)
+        };
+        (1..SHARED_MEMORY).find(is_missed).map(|part| above.join(OsStr::from_bytes(&real_logs[part])))
+    }
+
+    pub fn report_placeholder(&self, site: &Site, name: &[u8], status: &Status) {
+        if sqlite::may_be_placeholder(status) && sqlite::is_placeholder(site.directory, name) {
+            self.flaw(site.folder, name, Flaw::Placeholder);
         }
     }
 

@@ -27,6 +27,7 @@ impl<'a> Worker<'_, 'a> {
             }
             if let Sight::Seen(seen @ Seen { status, .. }) = &sight {
                 self.note_named_database(site, name, seen);
+                self.report_placeholder(site, name, status);
                 // It may be a mount that came after the table was read, and whose going changes no inode.
                 let is_other = status.device != site.folder.status.device
                     || ![0, status.stamp.inode].contains(&hint.inode);

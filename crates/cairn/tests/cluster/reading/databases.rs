@@ -104,3 +104,23 @@ fn a_log_that_the_backup_left_out_is_not_deleted_under_the_name_that_it_is_kept_
         for _ in 1 2 3; do in_place --delete; cmp ../log app/db-wal.aside-*; done"#;
     script(&[SQLITE, body].concat())
 }
+
+#[test]
+fn each_backup_that_finds_a_placeholder_is_flawed() -> Result<()> {
+    let body = r#"killed 'insert into t values (2)'; cairn backup app; id=$(cairn --json snapshots | jq -r '.[0].id')
+        sql 'insert into t values (3)'; killed 'insert into t values (4)'
+        ! strace -f -o /dev/null -e trace=renameat -e inject=renameat:signal=KILL "$0" restore $id $W --strip-prefix $W --despite-damage
+        [ -L app/db ]
+        for _ in 1 2 3; do code=0; cairn backup app 2>../said || code=$?; [ $code = 3 ]; grep "app/db.*isn't saved" ../said; done
+        cairn restore $id $W --strip-prefix $W; [ $(rows) = 2 ]; cairn backup app"#;
+    script(&[SQLITE, body].concat())
+}
+
+#[test]
+fn a_database_that_is_named_through_a_symlink_is_flawed_without_its_log() -> Result<()> {
+    let body = r#"ln -s app/db link; cairn backup link; killed 'insert into t values (2)'
+        for _ in 1 2; do code=0; cairn backup link 2>../said || code=$?; [ $code = 3 ]; grep 'without.*app/db-wal' ../said; done
+        for pattern in '*-wal' $W/app/db-wal; do cairn backup link --exclude "$pattern"; done
+        ln -s app/db-wal link-wal; cairn backup link link-wal"#;
+    script(&[SQLITE, body].concat())
+}

@@ -10,6 +10,7 @@ mod guide;
 mod pages;
 mod protocol;
 mod restoring;
+mod sparing;
 mod truth;
 mod undoing;
 mod withdrawn;

@@ -129,3 +129,19 @@ fn no_stamp_counts_that_comes_from_a_snapshot_that_broke() {
     });
     assert_eq!(reads[1..], [1, 0]);
 }
+
+#[test]
+fn a_database_that_is_read_alone_from_a_snapshot_is_flawed_without_its_log() {
+    let mut host = Host::new();
+    let database = [&b"SQLite format 3\0"[..], &[0; 496]].concat();
+    ["live/db", "frozen/db"].iter().for_each(|name| host.write(name, &database));
+    host.write("live/db-wal", b"\x37\x7f\x06\x82rows");
+    let (mut stand_ins, paths) = (StandIns::default(), [host.path("live/db")]);
+    let top = std::fs::File::open(host.path("frozen")).unwrap();
+    let frozen =
+        cairn_source::stand_ins::Held::beneath(std::sync::Arc::new(top.into()), "db".as_ref()).unwrap();
+    stand_ins.add_own(&paths[0], frozen, false).unwrap();
+    let source = Source::files_from(stand_ins, &paths, Filter::default()).unwrap();
+    let flaws = host.try_back_up(&source).unwrap().flaws;
+    assert!(flaws.len() == 1 && flaws[0].starts_with("live/db"), "{flaws:?}");
+}
