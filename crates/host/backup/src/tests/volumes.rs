@@ -143,5 +143,8 @@ fn a_database_that_is_read_alone_from_a_snapshot_is_flawed_without_its_log() {
     stand_ins.add_own(&paths[0], frozen, false).unwrap();
     let source = Source::files_from(stand_ins, &paths, Filter::default()).unwrap();
     let flaws = host.try_back_up(&source).unwrap().flaws;
-    assert!(flaws.len() == 1 && flaws[0].starts_with("live/db"), "{flaws:?}");
+    assert!(
+        flaws.len() == 1 && flaws[0].starts_with("db: this SQLite") && flaws[0].contains("live/db-wal"),
+        "{flaws:?}"
+    );
 }
