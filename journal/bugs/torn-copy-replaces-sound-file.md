@@ -6,6 +6,6 @@
 
 **Fix.** A flawed path replaces nothing without `--despite-damage`, or an undo point. It is still written where its name is free. All that replaces or deletes now takes a `Clearance`, which only the checks make.
 
-**Cost.** A flaw is recorded as text, so all kinds count, also those that leave the bytes sound. Flaws beyond those that the record has room to name are only counted in a warning, so [torn files are named first](unnamed-torn-file-replaces-sound-one.md).
+**Cost.** A flaw is recorded as text, so all kinds count but [those of a spot check](right-snapshot-is-refused-for-a-stale-one.md). Flaws beyond those that the record has room to name are only counted in a warning, so [torn files are named first](unnamed-torn-file-replaces-sound-one.md).
 
 **Test.** `a_file_that_was_saved_torn_replaces_nothing_unasked`, in `crates/cairn/tests/cluster/reading/sparing.rs`.

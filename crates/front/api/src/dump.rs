@@ -7,6 +7,7 @@ use cairn_format::{
     series::FlawedFile,
     tree::{Entry, Kind},
 };
+use cairn_jobs::flaws::is_of_earlier_snapshots;
 use cairn_restore::sqlite::saved_logs;
 use cairn_snapshot::read::{Pinned, SnapshotPath, write_file, write_tar};
 
@@ -66,8 +67,10 @@ impl Dump {
 
     /// For an output that holds something, which a dump that stopped would leave half overwritten. It reads all once.
     pub async fn verify(&self) -> Result<()> {
-        let is_within =
-            |flaw: &FlawedFile| SnapshotPath::parse(&flaw.path).is_ok_and(|it| self.path.contains(&it));
+        let is_within = |flaw: &FlawedFile| {
+            !is_of_earlier_snapshots(&flaw.problem)
+                && SnapshotPath::parse(&flaw.path).is_ok_and(|it| self.path.contains(&it))
+        };
         if let Some(FlawedFile { path, problem }) =
             shortcomings(&self.pinned, &[]).flaws.into_iter().find(is_within)
         {

@@ -6,6 +6,7 @@ mod clock;
 mod compare;
 mod dumps;
 pub mod file;
+pub mod flaws;
 mod guests;
 mod identity;
 mod listener;

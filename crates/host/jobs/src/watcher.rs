@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    sync::{Arc, LazyLock, OnceLock, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
 use cairn_content::report::{Counters, Flaw, LeftOut, Observer, Shortage};
@@ -90,8 +90,7 @@ impl Watcher {
 
 /// A record names only its first flaws, and a restore must know a torn copy, or it would replace a sound file with it.
 fn goes_first(path: &Path, problem: &str) -> bool {
-    static TORN: LazyLock<String> = LazyLock::new(|| Flaw::ChangedWhileRead.to_string());
-    problem == *TORN || path == Path::new("/")
+    crate::flaws::is_torn(problem) || path == Path::new("/")
 }
 
 impl Observer for Watcher {
@@ -115,7 +114,10 @@ impl Observer for Watcher {
             flaws.remove(&spared);
         }
         if flaws.len() < MAX_LISTED_FLAWS {
-            flaws.insert(path.into(), flaw.to_string());
+            let problem = flaw.to_string();
+            if !(flaws.contains_key(path) && crate::flaws::is_of_earlier_snapshots(&problem)) {
+                flaws.insert(path.into(), problem);
+            }
         }
     }
 

@@ -14,6 +14,7 @@ use std::{
 use cairn_core::{Error, Result, SnapshotId, error, escape};
 use cairn_env::OsDisk;
 use cairn_format::series::FlawedFile;
+use cairn_jobs::flaws::is_of_earlier_snapshots;
 use cairn_restore::{self as engine, Notice, Remark, Unsaved};
 pub use cairn_restore::{Guard, Overwrite, Progress};
 use cairn_snapshot::read::{Pinned, SnapshotPath, View};
@@ -178,7 +179,11 @@ async fn restore_pinned(
         } else {
             pinned.surroundings().followed
         },
-        flawed: flaws.iter().filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok()).collect(),
+        flawed: flaws
+            .iter()
+            .filter(|flaw| !is_of_earlier_snapshots(&flaw.problem))
+            .filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok())
+            .collect(),
         key_files: call.key_files(),
         credentials: call.credential()?.of_its_cluster(),
         despite_damage: request.despite_damage,

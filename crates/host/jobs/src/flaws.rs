@@ -1,0 +1,24 @@
+//! A snapshot records its flaws as text. This tells their kinds apart.
+
+use std::{path::PathBuf, sync::LazyLock};
+
+use cairn_content::report::Flaw;
+
+pub fn is_torn(problem: &str) -> bool {
+    static TORN: LazyLock<String> = LazyLock::new(|| Flaw::ChangedWhileRead.to_string());
+    problem == *TORN
+}
+
+/// Whether a spot check has found the earlier snapshots wrong, so that this one has read the file whole, and has it right.
+pub fn is_of_earlier_snapshots(problem: &str) -> bool {
+    let kinds = [Flaw::ChangedUnseen, Flaw::BitmapMissedChange, Flaw::ChangeMissed(PathBuf::new())];
+    kinds.iter().any(|kind| problem.starts_with(kind.to_string().trim_end_matches("\"\"")))
+}
+
+#[test]
+fn only_what_a_spot_check_has_mended_counts_as_right() {
+    let mended = [Flaw::ChangedUnseen, Flaw::BitmapMissedChange, Flaw::ChangeMissed("/cache/note".into())];
+    assert!(mended.iter().all(|flaw| is_of_earlier_snapshots(&flaw.to_string())));
+    let others = [Flaw::ChangedWhileRead, Flaw::Placeholder, rustix::io::Errno::IO.into()];
+    assert!(!others.iter().any(|flaw| is_of_earlier_snapshots(&flaw.to_string())));
+}
