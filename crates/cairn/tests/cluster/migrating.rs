@@ -81,7 +81,8 @@ fn block_with(words: &str) -> String {
         "--collect-at" => "docs/seeding.md",
         _ => "docs/migrating.md",
     };
-    Page::read(page).block_with(words).to_owned()
+    // This machine's name may have a dot.
+    Page::read(page).block_with(words).replace("\nnames=\n", "\nnames='*'\n")
 }
 
 fn can_mount_with(program: &str) -> bool {
@@ -288,6 +289,64 @@ fn an_import_takes_no_other_machines_snapshots() -> Result<()> {
         }
         assert!(orders(&elsewhere.replace("old_host=\n", "old_host=the\n")).is_err(), "{reading}");
         assert_eq!(orders(&elsewhere.replace("old_host=\n", "old_host=the-sibling\n"))?, ["of the sibling"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_import_from_borg_takes_no_namesakes_archives() -> Result<()> {
+    if !can_mount_with("borg") || !rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    for reading in ["borg extract", "borg mount"] {
+        let scene @ Scene { cluster, host, home } = &Scene::new()?;
+        scene.follow(cluster.admin(), "--imports allow")?;
+        scene.shell(
+            host,
+            "borg init -e none >&2; echo 127.0.0.1 localhost www.one.test www.two.test >names",
+        )?;
+        for name in ["www.one.test", "www.two.test"] {
+            write(&home.join("orders"), name.as_bytes())?;
+            let save =
+                format!("mount --bind names /etc/hosts; hostname {name}; borg create ::{name}-1 /home");
+            scene.shell(host, &format!("unshare --uts --mount sh -ec '{save}' >&2"))?;
+        }
+        let script = block_with(reading).replace("old_host=\n", "old_host=www.one.test\n");
+        let said = format!("{:#}", scene.shell(host, &script.replace("names='*'", "names=")).unwrap_err());
+        assert!(said.contains("names: borg knows this host only as www,"), "{said}");
+        assert_eq!(scene.shell(host, &script.replace("names='*'", "names='www.one.test-*'"))?.len(), 1);
+        assert_eq!(host.run(&["dump", "latest", text(&home.join("orders"))])?.ok()?.stdout, "www.one.test");
+    }
+    Ok(())
+}
+
+#[test]
+fn unpacking_writes_through_no_symlink() -> Result<()> {
+    if !can_mount_with("restic") || !can_mount_with("borg") {
+        return Ok(());
+    }
+    for (reading, save) in [WAYS[0], WAYS[2]] {
+        let scene @ Scene { cluster, host, home } = &Scene::new()?;
+        scene.follow(cluster.admin(), "--imports allow")?;
+        let (live, link) = (cluster.path("data/uploads/orders"), home.join("two\nlines"));
+        write(&live, b"of 2024")?;
+        write(&home.join("config"), b"text")?;
+        symlink(cluster.path("data"), &link)?;
+        scene.shell(host, &format!("({save} /home/'two\nlines/uploads') >&2"))?;
+        write(&live, b"of today")?;
+        let mut imported = scene.follow(host, reading);
+        if reading == "borg extract" {
+            assert_eq!(fs::read_to_string(&live)?, "of today");
+            assert!(format!("{:#}", imported.unwrap_err()).contains("The archive has both the symlink"));
+            let omit = format!("omit=(--exclude 'pf:{}')", &text(&link)[1..]);
+            imported = scene.shell(host, &block_with(reading).replace("omit=()", &omit));
+        }
+        imported?;
+        assert_eq!(fs::read_to_string(&live)?, "of today");
+        assert_eq!(
+            host.run(&["dump", "latest", text(&link.join("uploads/orders"))])?.ok()?.stdout,
+            "of 2024"
+        );
     }
     Ok(())
 }
