@@ -62,12 +62,18 @@ enum Action {
         /// Where hosts and other nodes reach the node
         #[arg(long, value_name = "HOST:PORT")]
         address: Address,
-        /// Its failure domain [default: the one that the ledger has, or else the node's name]
+        /// The failure domain that it had. This is needed while the cluster is down
         #[arg(long, value_parser = units::parse_domain)]
         domain: Option<String>,
         /// It was a witness. This is needed only if no ledger is left to say so
         #[arg(long)]
         witness: bool,
+        /// It was no witness
+        #[arg(long, conflicts_with = "witness")]
+        no_witness: bool,
+        /// No other node can be started to say whether the cluster was filled from a mirror
+        #[arg(long)]
+        alone: bool,
         /// The node's folder, with what is left of its data/
         #[arg(long)]
         dir: PathBuf,
@@ -127,9 +133,13 @@ pub async fn run(args: Args, context: &Context) -> Result<Exit> {
                 format!("made node {}; start it with `cairn node --dir {}`", joined.name, output::path(&dir))
             })?
         }
-        Some(Action::Reissue { name, address, domain, witness, dir, disk }) => {
-            reissue(context, nodes::Reissue { name, address, domain, is_witness: witness, dir, disks: disk })
-                .await?
+        Some(Action::Reissue { name, address, domain, witness, no_witness, alone, dir, disk }) => {
+            let is_witness = (witness || no_witness).then_some(witness);
+            reissue(
+                context,
+                nodes::Reissue { name, address, domain, is_witness, is_alone: alone, dir, disks: disk },
+            )
+            .await?
         }
         Some(Action::List) => {
             let nodes = nodes::list(context).await?;

@@ -27,8 +27,18 @@ fn lose_system_disk(cluster: &LocalCluster, node: usize) -> Result<NodeSettings>
     Ok(settings)
 }
 
-fn reissue<'a>(lost: &'a NodeSettings, dir: &'a Path) -> [&'a str; 7] {
-    ["node", "reissue", &lost.name, "--address", &lost.address.0, "--dir", text(dir)]
+fn reissue<'a>(lost: &'a NodeSettings, dir: &'a Path) -> [&'a str; 9] {
+    [
+        "node",
+        "reissue",
+        &lost.name,
+        "--address",
+        &lost.address.0,
+        "--dir",
+        text(dir),
+        "--domain",
+        &lost.domain,
+    ]
 }
 
 fn expect_same(lost: &NodeSettings, dir: &Path) -> Result<()> {
@@ -48,6 +58,7 @@ fn an_only_node_starts_again_by_the_guide() -> Result<()> {
     expect_refusal(&host, &reissue(&lost, &dir), "only the admin")?;
     expect_refusal(other.admin(), &reissue(&lost, &dir), "another cluster")?;
     expect_refusal(&admin, &reissue(&lost, &cluster.path("")), "has no node's data")?;
+    expect_refusal(&admin, &reissue(&lost, &dir)[..7], "add --domain")?;
     let mut misnamed = reissue(&lost, &dir);
     misnamed[2] = "another";
     expect_refusal(&admin, &misnamed, "belong to node node1")?;
@@ -57,6 +68,7 @@ fn an_only_node_starts_again_by_the_guide() -> Result<()> {
         .replace("/dev/shm/admin.toml", text(&cluster.path("copy.toml")))
         .replace("backup1.example.net:7440", &lost.address.0)
         .replace("backup1", &lost.name)
+        .replace("rack1", &lost.domain)
         .replace("/var/lib/cairn", text(&dir))
         .replace("chown ", ": ")
         .replace("systemctl ", ": ");
@@ -83,7 +95,9 @@ fn an_only_node_starts_again_from_its_further_disks() -> Result<()> {
 
     lose_system_disk(&cluster, 0)?;
     fs::remove_dir_all(dir.join("data"))?;
-    admin.run(&[&reissue(&lost, &dir)[..], &["--disk", paths[0], "--disk", paths[1]]].concat())?.ok()?;
+    let from_disks = [&reissue(&lost, &dir)[..], &["--disk", paths[0], "--disk", paths[1]]].concat();
+    expect_refusal(&admin, &from_disks, "add --witness or --no-witness, and --alone")?;
+    admin.run(&[&from_disks[..], &["--no-witness", "--alone"]].concat())?.ok()?;
     expect_same(&lost, &dir)?;
     cluster.restart(0)?;
     await_plan(&admin, 0)?;
@@ -111,13 +125,14 @@ fn a_node_of_a_filled_cluster_gets_a_certificate_that_its_peers_accept() -> Resu
     cluster.kill_all()?;
     lose_system_disk(&cluster, 1)?;
     expect_refusal(original.admin(), &reissue(&lost, &dir), "leads to another cluster")?;
-    admin.run(&reissue(&lost, &dir))?.ok()?;
+    expect_refusal(&admin, &reissue(&lost, &dir), "--alone")?;
+    admin.run(&[&reissue(&lost, &dir)[..], &["--no-witness", "--alone"]].concat())?.ok()?;
     expect_same(&lost, &dir)?;
     cluster.reopen()?;
     admin.wait_healthy()?;
     lose_system_disk(&cluster, 1)?;
     fs::remove_dir_all(dir.join("data/ledger"))?;
-    admin.run(&reissue(&lost, &dir))?.ok()?;
+    admin.run(&reissue(&lost, &dir)[..7])?.ok()?;
     expect_same(&lost, &dir)?;
     cluster.restart(1)?;
     admin.wait_healthy().map(drop)

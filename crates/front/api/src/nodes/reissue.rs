@@ -25,10 +25,12 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Reissue {
     pub name: String,
     pub address: Address,
-    /// Without it, the one that the ledger has.
+    /// Without it, the one that the leader has.
     pub domain: Option<String>,
     /// It counts only if no ledger is left to say so.
-    pub is_witness: bool,
+    pub is_witness: Option<bool>,
+    /// To go on though nothing says for certain which founding the certificate must name.
+    pub is_alone: bool,
     pub dir: PathBuf,
     /// Beside those that `dir` has notes of.
     pub disks: Vec<PathBuf>,
@@ -44,7 +46,7 @@ pub struct Reissued {
 }
 
 pub async fn reissue(call: &Call, request: Reissue) -> Result<Reissued> {
-    let Reissue { name, address, domain, is_witness, dir, disks } = request;
+    let Reissue { name, address, domain, is_witness, is_alone, dir, disks } = request;
     let (credential, file) = (call.credential()?, dir.join(SETTINGS_FILE));
     let authority = credential.admin()?.authority;
     ensure!(
@@ -101,17 +103,29 @@ pub async fn reissue(call: &Call, request: Reissue) -> Result<Reissued> {
     }
 
     let known = known.map(|node| &node.spec);
-    let spec = NodeSpec {
-        address: address.0,
-        domain: domain.or(known.map(|spec| spec.domain.clone())).unwrap_or_else(|| name.clone()),
-        is_witness: known.map_or(is_witness, |spec| spec.is_witness),
-        name,
+    let founding = own_founding.or(their_founding);
+    // A node's domain can change, so only the leader knows it. A witness stays one.
+    let domain = domain.or(known.filter(|_| live.is_some()).map(|spec| spec.domain.clone()));
+    let is_witness = known.map(|spec| spec.is_witness).or(is_witness);
+    let (Some(domain), Some(is_witness), true) = (domain.clone(), is_witness, founding.is_some() || is_alone)
+    else {
+        let earlier = known.map(|spec| format!(" (it once was {})", spec.domain)).unwrap_or_default();
+        let lacking = [
+            domain.is_none().then(|| format!("--domain with the one that it had{earlier}")),
+            is_witness.is_none().then(|| "--witness or --no-witness".into()),
+            (founding.is_none() && !is_alone).then(|| "--alone if no other node can be started".into()),
+        ];
+        return Err(error!(
+            Invalid,
+            "the cluster doesn't answer, and these disks don't say all that node.toml had; start the other nodes, or add {}",
+            Vec::from_iter(lacking.into_iter().flatten()).join(", and ")
+        ));
     };
+    let spec = NodeSpec { name, address: address.0, domain, is_witness };
     let mut seeds = map.map(settings_file::seeds).unwrap_or_default();
     for seed in credential.seeds().into_iter().map(|seed| Address(seed.address)) {
         seeds.extend((live.is_none() && !seeds.contains(&seed)).then_some(seed));
     }
-    let founding = own_founding.or(their_founding);
     let identity = authority.issue_in(founding.unwrap_or(remains.likely_founding()), Principal::Node(id));
     let settings = NodeSettings { disks, ..NodeSettings::new(spec, seeds, identity) };
     settings_file::write_private(&file, &settings.render())?;
