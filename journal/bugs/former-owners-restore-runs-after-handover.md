@@ -7,7 +7,7 @@
 **Cause.** The token and the account were read once, when the request's head arrived. The handover's sweep cancels only the tasks that exist.
 
 **Fix.** `Scope::check_still_holds` reads both again before each read or task is recorded, and once more under the lock of the tasks, which the sweep takes too. Every other request that changes something
-checks its token again after its body has arrived. A task that has been accepted outlasts its token, since a customer may sign out while it is queued.
+checks its token again after its body has arrived. [A queued task](queued-restore-outlasts-revoked-token.md) checks it again when its turn comes.
 
 **Cost.** Two more small files are read for each request.
 

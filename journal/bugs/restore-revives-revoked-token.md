@@ -7,7 +7,7 @@
 **Cause.** A token was valid for as long as a file of its name existed. Accounts had the same fault: a restored file gave an account its former owner's date and tokens again.
 
 **Fix.** Each record names the birth of the file that it was written to: the time, or else the kernel's handle, or else the inode. No restore can give a file that.
-A token in any other file is unknown, and an account is closed until it is registered again. A record of 0.7.0 names no birth, and is a copy if its file is younger than its mtime.
+A token in any other file is unknown, and an account is closed until it is registered again. A record of 0.7.0 names no birth, and [gets one at the upgrade](copied-token-of-0-7-comes-back.md).
 
 | Rejected | Why |
 |---|---|

@@ -154,6 +154,11 @@ impl Accounts {
         Ok(Self { records: Records::open(state_dir.join("accounts"))?, changing, looks })
     }
 
+    /// See [`Records::adopt_earlier`].
+    pub fn adopt_earlier(&self) -> Result<()> {
+        self.records.adopt_earlier()
+    }
+
     async fn look_at<T: Send + 'static>(
         &self,
         home: &SnapshotPath,

@@ -16,8 +16,6 @@ use cairn_sys::fanotify::{Handle, VolumeId};
 use serde::{Deserialize, Serialize};
 
 const FUSE_MAGIC: u32 = 0x6573_5546;
-/// From writing a file to renaming it, which sets its ctime.
-const RENAMED_WITHIN_SECONDS: i64 = 60;
 
 /// The best that the file system knows. It outlasts a rename, a change of owner and a reboot.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -43,11 +41,10 @@ pub fn lasting_handle(opened: BorrowedFd, name: &[u8]) -> Option<String> {
     Some(hex::encode(Handle::at(VolumeId::of(opened).ok()?, opened, name).ok()?.bytes))
 }
 
-/// For a file whose birth wasn't noted. A restore gives a new file the mtime of the old one.
+/// For a file whose birth wasn't noted. A restore gives a new file the mtime of the old one. The ctime says nothing, since
+/// `chmod` sets it too.
 pub fn is_younger_than_its_bytes(file: &File) -> io::Result<bool> {
     let found = file.metadata()?;
-    Ok(match found.created() {
-        Ok(created) => created > found.modified()?,
-        Err(_) => found.ctime().saturating_sub(found.mtime()) > RENAMED_WITHIN_SECONDS,
-    })
+    let modified = found.modified()?;
+    Ok(found.created().is_ok_and(|created| created > modified))
 }

@@ -102,6 +102,8 @@ impl Server {
                 escape_path(state)
             )
         })?;
+        accounts.adopt_earlier()?;
+        tokens.adopt_earlier()?;
         // Or a worker might make the cache, which would then be a customer's.
         let _ = cairn_env::OsDisk::at(call.cache_dir());
         let (tasks, listeners) = (Tasks::open(state, settings.undo)?, Listeners::open(&settings).await?);

@@ -3,14 +3,14 @@
 
 use std::{
     fs::{self, DirBuilder, File},
-    io::{ErrorKind::NotFound, Read},
+    io::{self, ErrorKind::NotFound, Read},
     marker::PhantomData,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
 use cairn_core::{Context, Result, ensure, error, escape_path};
-use cairn_credentials::settings_file::write_private_with;
+use cairn_credentials::settings_file::{write_private, write_private_with};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::birth::{Birth, is_younger_than_its_bytes};
@@ -72,6 +72,11 @@ impl<T: Serialize + DeserializeOwned> Records<T> {
     }
 
     pub fn find(&self, key: &str) -> Result<Option<Found<T>>> {
+        self.read(key, |_| Ok(true))
+    }
+
+    /// `judge` says whether a file that names no birth is a copy.
+    fn read(&self, key: &str, judge: fn(&File) -> io::Result<bool>) -> Result<Option<Found<T>>> {
         let (file, mut bytes) = (self.file(key)?, Vec::new());
         let opened = match File::open(&file).and_then(|mut it| it.read_to_end(&mut bytes).map(|_| it)) {
             Err(error) if error.kind() == NotFound => return Ok(None),
@@ -82,10 +87,26 @@ impl<T: Serialize + DeserializeOwned> Records<T> {
         ensure!(version <= VERSION, Newer, "a later release wrote {}; upgrade Cairn", escape_path(&file));
         let is_copy = match birth {
             Some(noted) => Birth::of(&opened).map(|birth| birth != noted),
-            None => is_younger_than_its_bytes(&opened),
+            None => judge(&opened),
         };
         let is_copy = is_copy.context(|| escape_path(&file))?;
         Ok(Some(Found { record: serde_json::from_value(record).map_err(damaged)?, is_copy }))
+    }
+
+    /// Writes the records of 0.7.0 and earlier again, with their births. It does so only once for a folder, so any such record
+    /// that turns up later is a copy. Call it under the server's lock, before anything is read.
+    pub fn adopt_earlier(&self) -> Result<()> {
+        let done = self.folder.with_extension("adopted");
+        if done.try_exists().context(|| escape_path(&done))? {
+            return Ok(());
+        }
+        for key in self.keys()? {
+            // One that can't be read is logged whenever all are.
+            if let Ok(Some(Found { record, is_copy: false })) = self.read(&key, is_younger_than_its_bytes) {
+                self.put(&key, &record)?;
+            }
+        }
+        write_private(&done, "")
     }
 
     pub fn put(&self, key: &str, record: &T) -> Result<()> {

@@ -116,6 +116,11 @@ impl Tokens {
         })
     }
 
+    /// See [`Records::adopt_earlier`].
+    pub(crate) fn adopt_earlier(&self) -> Result<()> {
+        self.tokens.adopt_earlier()
+    }
+
     pub fn issue(&self, grant: Grant, valid_for: Duration) -> Result<Issued> {
         self.store(secret_of(random_secret()), grant, None, valid_for)
     }

@@ -22,18 +22,24 @@ fn status_for(server: &Server, token: &str) -> Result<u16> {
 #[test]
 fn a_restore_brings_no_token_back() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
-    let (server, state) = (&site.server, site.folder.path().join("state"));
+    let folder = site.folder.path().join("upgraded");
+    let state = folder.join("state");
     // This is how 0.7.0 wrote them.
-    let [old_kept, old_leaked] = ["old-kept", "old-leaked"].map(|name| server.staff_token(&[name]).unwrap());
-    for file in fs::read_dir(state.join("tokens"))? {
+    let [old_kept, old_leaked] = ["old-kept", "old-leaked"].map(|name| {
+        word(&site.web.json(&["serve", "token", "--state-dir", text(&state), name]).unwrap()["token"])
+    });
+    site.shell(0, "cp -r state/accounts upgraded/state; chmod 755 upgraded")?;
+    for file in fs::read_dir(state.join("tokens"))?.chain(fs::read_dir(state.join("accounts"))?) {
         let path = file?.path();
         let mut record: Value = serde_json::from_slice(&fs::read(&path)?)?;
         record.as_object_mut().context("no object")?.remove("birth");
         fs::write(path, record.to_string())?;
     }
+    let (before, earlier) = (site.web.snapshot(&state)?, site.folder.path().join("earlier"));
+    let server = &Server::start(&site.web, folder, &[])?;
     let [kept, leaked] = ["kept", "leaked"].map(|name| server.staff_token(&[name]).unwrap());
     let tokens = [&old_kept, &old_leaked, &kept, &leaked];
-    let statuses = |server| tokens.map(|token| status_for(server, token).unwrap());
+    let statuses = |server: &Server| tokens.map(|token| status_for(server, token).unwrap());
     assert_eq!(statuses(server), [200; 4]);
     let snapshot = site.web.snapshot(&state)?;
     ["old-leaked", "leaked"].into_iter().try_for_each(|person| revoke(server, person))?;
@@ -46,6 +52,14 @@ fn a_restore_brings_no_token_back() -> Result<()> {
     assert_eq!(statuses(server), [200, 401, 200, 401]);
     assert_eq!(each(&server.get(ROOT, "/v1/tokens")?.json()?, "person").len(), 2);
     assert_eq!(server.get(As::User(ANN), "/v1/tasks")?.status, 200, "a file that is left alone still counts");
+
+    // A plain copy looks as new as an original.
+    site.web
+        .run(&["restore", &before, text(&earlier.join("state")), "--strip-prefix", text(&state)])?
+        .ok()?;
+    site.shell(0, "rm upgraded/state/tokens/*; cp earlier/state/tokens/* upgraded/state/tokens")?;
+    assert_eq!(statuses(server), [401; 4]);
+    assert_eq!(statuses(&Server::start(&site.web, earlier, &[])?), [401; 4]);
 
     let rebuilt = site.folder.path().join("rebuilt");
     restore(&rebuilt.join("state"))?;
@@ -135,6 +149,26 @@ fn a_request_that_is_overtaken_by_a_revocation_or_a_handover_does_nothing() -> R
     })?;
     assert_eq!(answer.refusal(), "403 denied");
     assert_eq!(fs::read_dir(site.folder.path().join("state/tasks"))?.count(), 0);
+    assert_eq!(site.state_of("ann")?, before);
+    Ok(())
+}
+
+#[test]
+fn a_queued_task_does_not_begin_once_its_token_is_revoked() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (server, snapshot, hooks) = (&site.server, site.back_up()?, site.cluster.hooks());
+    site.shell(ANN, "echo only copy >home/ann/new")?;
+    let (before, token) =
+        (site.state_of("ann")?, server.token(json!({ "person": "thief", "account": "ann" }))?);
+    let restore =
+        json!({ "request_id": "1", "snapshot": snapshot, "paths": [site.home("ann")], "mode": "replace" });
+    hooks.arm("serve.turn")?;
+    let task = server.send(As::Token(&token), "POST", "/v1/restores", restore)?.json()?;
+    hooks.reached("serve.turn")?;
+    revoke(server, "thief")?;
+    hooks.release("serve.turn")?;
+    let task = server.ended(&task)?;
+    assert!(task["state"] == "failed" && task.to_string().contains("did not begin"), "{task}");
     assert_eq!(site.state_of("ann")?, before);
     Ok(())
 }

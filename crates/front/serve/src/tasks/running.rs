@@ -19,7 +19,12 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(120);
 /// How long a worker may take to tidy up after a cancel, and then to die.
 const LAST_WAIT: Duration = Duration::from_secs(30);
 
-pub async fn run(server: Arc<Shared>, mut order: Order, mut cancelled: oneshot::Receiver<()>) {
+pub async fn run(
+    server: Arc<Shared>,
+    mut order: Order,
+    token_id: Option<String>,
+    mut cancelled: oneshot::Receiver<()>,
+) {
     let (id, mut progress) = (&order.task.id.clone(), order.task.progress.clone());
     let mut turn = tokio::select! {
         biased;
@@ -30,7 +35,10 @@ pub async fn run(server: Arc<Shared>, mut order: Order, mut cancelled: oneshot::
         order.max_undo_bytes = server.tasks.reserve(id, &order.account.tenure);
     }
     let followed = match turn {
-        Some(_) => follow(&server, &order, cancelled, &mut progress, &mut turn).await,
+        Some(_) => match check_token(&server, token_id).await {
+            Ok(()) => follow(&server, &order, cancelled, &mut progress, &mut turn).await,
+            refused => refused,
+        },
         None => Err(error!(Interrupted, "cancelled")),
     };
     if followed.is_err() {
@@ -48,6 +56,13 @@ pub async fn run(server: Arc<Shared>, mut order: Order, mut cancelled: oneshot::
     if let Err(error) = server.tasks.sweep(&server.accounts) {
         tracing::warn!(%error, "can't remove old tasks");
     }
+}
+
+/// A task may have queued for hours. One whose account has changed hands meanwhile was cancelled by the sweep.
+async fn check_token(server: &Shared, id: Option<String>) -> Result<()> {
+    let Some(id) = id else { return Ok(()) };
+    server.call.ledger()?.env().step("serve.turn").await;
+    server.tokens.valid(&id).map(drop).context(|| "this task did not begin, and nothing was changed")
 }
 
 async fn follow(

@@ -181,7 +181,7 @@ impl Scope {
             },
             task: task.clone(),
         };
-        tokio::spawn(running::run(server.clone(), order, cancelled));
+        tokio::spawn(running::run(server.clone(), order, self.caller.token_id.clone(), cancelled));
         Ok(task)
     }
 }
