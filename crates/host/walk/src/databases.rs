@@ -197,11 +197,19 @@ impl<'a> Worker<'_, 'a> {
         if site.standing.is_wanted || !seen.standing.is_named() || !sqlite::may_be_database(&seen.status) {
             return;
         }
+        // A log that has gone since the file was seen has first been moved into that.
+        let has_changed = || {
+            let now = Status::fresh_at(site.directory, name, false);
+            now.is_ok_and(|now| (now.stamp, now.size) != (seen.status.stamp, seen.status.size))
+                && sqlite::holds_data(site.directory, name, 0)
+        };
         if seen.standing.follows_symlink {
             if let Some(log) = self.log_out_of_reach(site, name, seen) {
                 self.flaw(site.folder, name, Flaw::LogLeftOut(log));
             }
-        } else if (1..SHARED_MEMORY).any(|part| sqlite::holds_data(site.directory, name, part)) {
+        } else if (1..SHARED_MEMORY).any(|part| sqlite::holds_data(site.directory, name, part))
+            || has_changed()
+        {
             self.moves.databases.note(site.folder, name, None);
         }
     }

@@ -124,3 +124,15 @@ fn a_database_that_is_named_through_a_symlink_is_flawed_without_its_log() -> Res
         ln -s app/db-wal link-wal; cairn backup link link-wal"#;
     script(&[SQLITE, body].concat())
 }
+
+#[test]
+fn a_named_database_keeps_its_rows_if_its_log_goes_just_before_it_is_looked_for() -> Result<()> {
+    let body = r#"export CAIRN_SETTLE_SECONDS=0; killed 'insert into t values (2)'
+        for _ in 1 2; do cairn backup app/db; done; : >../trace
+        strace -f -o ../trace -P db-wal -e trace=statx -e inject=statx:error=ENOENT:signal=STOP:when=1 "$0" backup app/db & tracer=$!
+        until grep -q 'stopped by' ../trace; do kill -0 $tracer; sleep .05; done
+        sql 'select * from t'; [ ! -e app/db-wal ]
+        while kill -CONT $(cat /proc/$tracer/task/$tracer/children); do sleep .05; done
+        wait $tracer; rm app/db*; in_place; [ $(rows) = 2 ]"#;
+    script(&[SQLITE, body].concat())
+}
