@@ -6,8 +6,8 @@
 
 **Cause.** The command read the ledger's last snapshot, which was older than the node, and guessed the rest.
 
-**Fix.** What it can't read, it asks for. The domain comes only from the leader or `--domain`, since it may have changed after any stored state. The role comes from any ledger that has the node, or an option. An unknown founding needs `--alone`.
+**Fix.** What it can't read, it asks for. The domain comes only from the leader or `--domain`, since it may have changed after any stored state. The role comes from any ledger that has the node, or an option. An unknown founding needs `--alone`. A node that no ledger has is looked for at the given address, in case it still runs.
 
 **Cost.** While the cluster is down, the admin must know the domain. The refusal gives the stored one as a hint.
 
-**Test.** The first three in `lost_settings`.
+**Test.** The first four in `lost_settings`.

@@ -139,6 +139,17 @@ fn a_node_of_a_filled_cluster_gets_a_certificate_that_its_peers_accept() -> Resu
 }
 
 #[test]
+fn a_running_node_is_not_reissued_though_no_ledger_knows_it() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(3))?;
+    let (running, copy) = (NodeSettings::load(cluster.node_dir(1))?, cluster.path("copy"));
+    [0, 2].into_iter().try_for_each(|node| cluster.kill(node))?;
+    fs::create_dir_all(copy.join("data"))?;
+    std::os::unix::fs::symlink(cluster.node_dir(1).join("data/store"), copy.join("data/store"))?;
+    let words = [&reissue(&running, &copy)[..], &["--no-witness", "--alone"]].concat();
+    expect_refusal(cluster.admin(), &words, "is running at")
+}
+
+#[test]
 fn a_credential_is_written_only_over_one_of_the_same_holder() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, [host, operator, node]) =

@@ -92,15 +92,16 @@ pub async fn reissue(call: &Call, request: Reissue) -> Result<Reissued> {
         Invalid,
         "the node of these disks was removed from the cluster; see `cairn node invite` to add the machine again"
     );
-    if let Some(node) = known {
-        let NodeSpec { name: its, address, .. } = &node.spec;
+    if let Some(its) = known.map(|node| &node.spec.name) {
         ensure!(*its == name, Invalid, "these disks belong to node {its}; give that name");
-        ensure!(
-            ask(node.endpoint()).await.is_none(),
-            Invalid,
-            "node {name} is running at {address}; stop it first, since two nodes must never share an identity"
-        );
     }
+    let own = known.map_or(Endpoint { address: address.0.clone(), node: Some(id) }, |node| node.endpoint());
+    ensure!(
+        ask(own.clone()).await.is_none(),
+        Invalid,
+        "node {name} is running at {}; stop it first, since two nodes must never share an identity",
+        own.address
+    );
 
     let known = known.map(|node| &node.spec);
     let founding = own_founding.or(their_founding);
