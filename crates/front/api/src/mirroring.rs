@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_buckets::RealBuckets;
-use cairn_core::{Level, Result, SnapshotId, Timestamp, ensure, escape};
+use cairn_core::{ErrorKind, Level, Result, SnapshotId, Timestamp, ensure, escape};
 use cairn_ledger::{
     Command, MirrorSchedule,
     keeping::GetUsage,
@@ -103,6 +103,29 @@ impl Terms {
     }
 }
 
+/// A leader before 0.8.0 takes a shorter delay without asking, whatever that drops.
+async fn check_leader_would_ask(call: &Call, address: &Address, terms: Terms) -> Result<()> {
+    let (ledger, url) = (call.ledger()?, address.to_string());
+    let Some(delay) = terms.delay.filter(|_| !terms.yes) else { return Ok(()) };
+    match ledger.ask(ListMirrorDelays).await {
+        Err(error) if error.is(ErrorKind::Newer) => {}
+        answer => return answer.map(drop),
+    }
+    let is_harmless = match mirrors::open(call, address).await {
+        Ok(mirror) => delay >= mirror.manifest().delay,
+        // It may be new, or only the nodes may reach it.
+        Err(_) => ledger.ask(push::ListMirrors).await?.iter().all(|known| known.name != url),
+    };
+    ensure!(
+        is_harmless,
+        NotConfirmed,
+        "with that delay {} may drop forgotten snapshots that have no other copy, and the leader's release can't say \
+         which; upgrade the nodes first, leave out --delay, or pass --yes",
+        escape(&url)
+    );
+    Ok(())
+}
+
 /// Brings a mirror up to date, and waits for that. For S3 it lends the nodes the keys in this process's environment.
 pub async fn push(
     call: &Call,
@@ -111,6 +134,7 @@ pub async fn push(
 ) -> Result<Pushed> {
     call.credential()?.admin()?;
     terms.check()?;
+    check_leader_would_ask(call, &address, terms).await?;
     let (ledger, url) = (call.ledger()?, address.to_string());
     let options = push::Options {
         access: if matches!(address, Address::S3 { .. }) { RealBuckets.own_access()? } else { None },
@@ -189,6 +213,7 @@ pub async fn schedule(
             "a schedule's delay can be shortened only from format level 8; see `cairn level`, or end the schedule, push \
              with that delay, and set the schedule again"
         );
+        check_leader_would_ask(call, &address, terms).await?;
         match ask_if_known(&ledger, ListMirrorDelays).await?.get(&url) {
             Some(present) if present.is_none_or(|present| delay < present) => {
                 // Only a push can tell which snapshots would go.
@@ -196,7 +221,12 @@ pub async fn schedule(
                 let plain = push::Options::to(address);
                 let options =
                     push::Options { delay: Some(delay), bytes_per_second, may_drop: terms.yes, ..plain };
-                push::push(&ledger, options, |_| {}).await?;
+                if let Some(why) = push::push(&ledger, options, |_| {}).await?.held_back {
+                    call.warn(
+                        Topic::Mirror,
+                        format!("forgotten data may stay beyond the delay, since {why}"),
+                    );
+                }
             }
             None if level >= Level::EIGHTH => {
                 ledger

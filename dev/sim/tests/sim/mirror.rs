@@ -162,6 +162,7 @@ async fn push(cluster: &TestCluster) -> Result<cairn_mirror::push::Progress> {
         is_namesake: false,
         revising: None,
         may_drop: true,
+        delay_seen: None,
     };
     cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await
 }
@@ -211,6 +212,7 @@ fn a_wrong_clock_neither_hastens_an_expiry_nor_sticks() {
                 is_namesake: false,
                 revising: None,
                 may_drop: true,
+                delay_seen: None,
             };
             cairn_mirror::push::push(&cluster.admin.ledger, options, |_| {}).await.unwrap();
             let objects = bucket.0.lock().objects.clone();
@@ -320,6 +322,7 @@ fn a_full_disk_of_a_node_is_not_taken_for_a_full_mirror() {
             is_namesake: false,
             revising: None,
             may_drop: true,
+            delay_seen: None,
         };
         let push = || cairn_mirror::push::push(&cluster.admin.ledger, options.clone(), |_| {});
         cluster.enrol("web1").await.back_up(&Tree::of(0..8)).await.unwrap();

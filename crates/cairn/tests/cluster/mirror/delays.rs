@@ -72,6 +72,69 @@ fn a_delay_that_is_lengthened_during_a_push_saves_what_that_was_to_drop() -> Res
 }
 
 #[test]
+fn a_push_that_names_a_delay_keeps_a_longer_one_that_was_set_meanwhile() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url), hooks) = (cluster.admin(), in_folder(&cluster), cluster.hooks());
+    admin.wait_upgraded()?;
+    let id = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &["--delay", "1h"])?;
+    admin.run(&["forget", &id])?.ok()?;
+    hooks.arm("mirror.catalogued")?;
+    let pushing = Process::start(&mut admin.command(&["mirror", "push", &url, "--delay", "0s", "--yes"]))?;
+    hooks.reached("mirror.catalogued")?;
+    admin.json(&["mirror", "schedule", &url, "--delay", "1h"])?;
+    hooks.release("mirror.catalogued")?;
+    let pushed = pushing.wait()?.ok()?;
+    assert_eq!(listed(admin, &url)?, [id]);
+    assert_eq!(admin.json(&["policy"])?["mirror_delays"][0]["delay"], "1h");
+    assert!(format!("{pushed:?}").contains("has lengthened the mirror"), "{pushed:?}");
+    Ok(())
+}
+
+#[test]
+fn a_shorter_delay_needs_consent_for_what_goes_once_the_lock_has_passed() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (_, url)) = (cluster.admin(), in_folder(&cluster));
+    let id = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &["--delay", "7years"])?;
+    admin.run(&["forget", &id])?.ok()?;
+    admin.run(&["policy", "set", "--lock", "1h"])?.ok()?;
+    let refused = admin.run(&["mirror", "push", &url, "--purge", "--delay", "0s"])?;
+    assert!(refused.code == Some(1) && refused.stderr.contains("1 of web; pass --yes"), "{refused:?}");
+    Ok(())
+}
+
+#[test]
+fn disks_that_take_turns_at_one_address_keep_their_own_delays() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url)) = (cluster.admin(), in_folder(&cluster));
+    admin.wait_upgraded()?;
+    let id = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    let swap = || {
+        fs::rename(&folder, cluster.path("in hand"))?;
+        fs::rename(cluster.path("away"), &folder)?;
+        fs::rename(cluster.path("in hand"), cluster.path("away"))
+    };
+    // First that of the disk which is in place.
+    let delays = || {
+        let policy = admin.json(&["policy"])?;
+        anyhow::Ok([0, 1].map(|place| policy["mirror_delays"][place]["delay"].clone()))
+    };
+    fs::create_dir(cluster.path("away"))?;
+    push(admin, &url, &["--delay", "7years"])?;
+    swap()?;
+    push(admin, &url, &["--anew", "--delay", "0s"])?;
+    assert_eq!(delays()?, ["0s", "7years"]);
+    admin.run(&["forget", &id])?.ok()?;
+    for (snapshots, expected) in [(1, ["7years", "0s"]), (0, ["0s", "7years"])] {
+        swap()?;
+        assert_eq!(push(admin, &url, &[])?["snapshots"], snapshots);
+        assert_eq!(delays()?, expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_hold_keeps_a_snapshot_that_only_the_mirror_has() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, (_, url), files) = (cluster.admin(), in_folder(&cluster), source(&cluster, 1, 1)?);

@@ -157,7 +157,7 @@ impl Attempt<'_> {
             old_packs.iter_mut().flat_map(|row| &mut row.unneeded).for_each(redate);
             ledger.age()
         };
-        let delay = self.settle_delay(&old, &old_snapshots, now).await?;
+        let delay = self.settle_delay(&old, id, &old_snapshots, now).await?;
         let (clock, listing, is_recovering, copying_since) = {
             let ledger = self.ledger()?;
             let is_recovering = ledger.recovery().is_some();
@@ -255,6 +255,8 @@ impl Attempt<'_> {
         };
         let held_back = if is_recovering {
             Some("the cluster's recovery or fill hasn't ended")
+        } else if options.delay.is_some_and(|named| named < delay) {
+            Some("another command has lengthened the mirror's delay meanwhile; see `cairn policy`")
         } else if !is_certain {
             Some("a snapshot has a tree that neither the cluster nor the mirror can read; see `cairn check`")
         } else if options.purge && self.was_full {
@@ -333,7 +335,11 @@ impl Attempt<'_> {
             crate::revised::supersede(&mut snapshots, &revised, now);
         }
         if aim != Aim::MakeRoom {
+            let is_swapped = self.is_swapped(id);
             identity::record(site, &url, id, &cluster.ledger, replica).await?;
+            if is_swapped {
+                self.record_delay(delay, true).await?;
+            }
         }
         if options.take_over {
             // The owner may have left a note while this push was sending.

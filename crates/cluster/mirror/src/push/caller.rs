@@ -33,6 +33,9 @@ pub struct Options {
     /// The admin agrees to lose the snapshots that a shorter `delay` drops.
     #[serde(default)]
     pub may_drop: bool,
+    /// Carries [`Progress::delay_seen`] to another node.
+    #[serde(default)]
+    pub delay_seen: Option<Duration>,
 }
 
 impl Options {
@@ -51,6 +54,7 @@ impl Options {
             is_namesake,
             revising: None,
             may_drop,
+            delay_seen: None,
         }
     }
 
@@ -122,6 +126,9 @@ pub struct Progress {
     /// Why the last attempt failed, while the push tries again.
     #[serde(default)]
     pub interruption: Option<String>,
+    /// The ledger's delay as this push has found it or left it. A longer one is from a later command, and stays.
+    #[serde(default)]
+    pub delay_seen: Option<Duration>,
 }
 
 /// Starts a push, or asks after the one that has this ticket.
@@ -145,12 +152,13 @@ pub async fn push(
 ) -> Result<Progress> {
     // The wait may outlast every node that the credential names.
     ledger.map().await?;
-    let request = Push { ticket: ledger.env().random(), options };
+    let mut request = Push { ticket: ledger.env().random(), options };
     loop {
         let (progress, outcome) = match request.options.take_over || request.options.revising.is_some() {
             true => ledger.ask(PushWithNewOptions(request.clone())).await?,
             false => ledger.ask(request.clone()).await?,
         };
+        request.options.delay_seen = progress.delay_seen.or(request.options.delay_seen);
         show(&progress);
         if let Some(outcome) = outcome {
             return outcome.map(|()| progress);

@@ -1,7 +1,8 @@
 //! How long a mirror keeps a snapshot that the cluster has forgotten.
 //!
 //! The manifest and the ledger both have the delay, since either may be lost or be behind, and the longer counts. Only a push
-//! that names a delay shortens it, and that needs the admin's word if a snapshot would go at once.
+//! that names a delay shortens it, and that needs the admin's word if a snapshot would go at once. It never undoes a
+//! longer delay that was set after it began.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +14,7 @@ use cairn_ledger::{Command, Ledger};
 
 use super::{
     attempt::Attempt,
-    listing::is_protected,
+    identity,
     rules::{Clock, DEFAULT_DELAY},
 };
 use crate::{Manifest, SnapshotRow};
@@ -21,60 +22,97 @@ use crate::{Manifest, SnapshotRow};
 const HOSTS_NAMED: usize = 20;
 
 impl Attempt<'_> {
-    /// Returns this push's delay, once the ledger has it. The dates of the `rows` must be as of `now`.
+    /// Whether the ledger's record of this address is that of another mirror than the one whose id was `found`.
+    pub(super) fn is_swapped(&self, found: Option<u64>) -> bool {
+        let ledger = self.replica.read();
+        let known = ledger.known_mirror(&self.options.name()).id;
+        ledger.level() >= Level::EIGHTH && known.is_some() && known != found
+    }
+
+    /// Whether another command has lengthened the delay since this push began, or recorded its own.
+    fn is_lengthened(&self, ledger: &Ledger) -> bool {
+        let seen = self.progress.borrow().delay_seen;
+        ledger.level() >= Level::EIGHTH && seen.is_some() && ledger.mirror_delay(&self.options.name()) > seen
+    }
+
+    /// Returns this push's delay. The ledger then has it, unless the mirror was swapped. The dates of the `rows` must be as of `now`.
     pub(super) async fn settle_delay(
         &self,
         old: &Manifest,
+        found: Option<u64>,
         rows: &[SnapshotRow],
         now: Timestamp,
     ) -> Result<Duration> {
         let (ledger, name) = (self.ledger()?, self.options.name());
-        let recorded = ledger.mirror_delay(&name);
+        let (is_swapped, is_lengthened) = (self.is_swapped(found), self.is_lengthened(&ledger));
+        let of_address = ledger.mirror_delay(&name);
+        // A schedule is for whichever mirror is at its address.
+        let inherits = old.number == 0 || is_lengthened || ledger.mirroring().schedule_of(&name).is_some();
+        let displaced = found.filter(|_| is_swapped).map(|id| identity::displaced(&name, id));
+        let recorded = of_address
+            .filter(|_| !is_swapped || inherits)
+            .max(displaced.and_then(|own| ledger.mirror_delay(&own)));
         let present = recorded.max((old.number > 0).then_some(old.delay)).unwrap_or(DEFAULT_DELAY);
-        let delay = self.options.delay.unwrap_or(present);
+        let least = of_address.filter(|_| is_lengthened).unwrap_or_default();
+        let delay = self.options.delay.unwrap_or(present).max(least);
         if delay < present && !self.options.may_drop {
             refuse_any(&name, &given_up(&ledger, rows, now, [present, delay]))?;
         }
-        if recorded != Some(delay) && ledger.level() >= Level::EIGHTH {
-            let (client, may_shorten) = (&self.cluster.ledger, self.options.delay.is_some());
-            client.submit(Command::SetMirrorDelay { name, delay, may_shorten }).await?;
-            self.replica.reach(client.position()).await;
+        if ledger.level() >= Level::EIGHTH {
+            self.progress.send_modify(|it| _ = it.delay_seen.get_or_insert(of_address.unwrap_or_default()));
+        }
+        if !is_swapped {
+            self.record_delay(delay, self.options.delay.is_some()).await?;
         }
         Ok(delay)
     }
 
+    /// The ledger must know this mirror by its address.
+    pub(super) async fn record_delay(&self, delay: Duration, may_shorten: bool) -> Result<()> {
+        let (ledger, name) = (self.ledger()?, self.options.name());
+        if ledger.level() < Level::EIGHTH {
+            return Ok(());
+        }
+        let is_last_word = !self.is_lengthened(&ledger);
+        if ledger.mirror_delay(&name) != Some(delay) {
+            let (client, may_shorten) = (&self.cluster.ledger, may_shorten && is_last_word);
+            client.submit(Command::SetMirrorDelay { name, delay, may_shorten }).await?;
+            self.replica.reach(client.position()).await;
+        }
+        if is_last_word {
+            self.progress.send_modify(|progress| progress.delay_seen = Some(delay));
+        }
+        Ok(())
+    }
+
     /// A push may take days, and the admin may have lengthened the delay meanwhile to save what it is about to drop.
     pub(super) fn check_is_still(&self, delay: Duration) -> Result<()> {
+        let seen = self.progress.borrow().delay_seen;
         let ledger = self.replica.read();
         let may_differ = self.options.delay.is_some() && ledger.level() < Level::EIGHTH;
-        match may_differ || ledger.mirror_delay(&self.options.name()) <= Some(delay) {
+        match may_differ || ledger.mirror_delay(&self.options.name()) <= seen.max(Some(delay)) {
             true => Ok(()),
             false => Err(error!(Stale, "the mirror's delay was lengthened meanwhile")),
         }
     }
 }
 
-/// How many snapshots of each host the first delay keeps, and the second doesn't. One that only a hold on its whole host keeps
-/// counts, since that may be all of an archive, and nobody is asked at the release.
+/// How many snapshots of each host the first delay keeps, and the second doesn't. One that only the lock or a hold on its whole
+/// host keeps counts, since that may be all of an archive, and nobody is asked when those end.
 fn given_up<'r>(
     ledger: &Ledger,
     rows: &'r [SnapshotRow],
     now: Timestamp,
     delays: [Duration; 2],
 ) -> BTreeMap<&'r str, u64> {
-    let lock = ledger.lock().in_force(ledger.age());
     let [before, after] = delays.map(|delay| {
-        let clock = Clock { now, delay: delay.max(lock), may_date: true };
+        let clock = Clock { now, delay, may_date: true };
         let kept = rows.iter().filter(|row| clock.keeps(clock.dated(row.forgotten)));
         BTreeMap::from_iter(kept.map(|row| (row.record.id(), &*row.record.host)))
     });
     let (snapshots, is_named) =
         (ledger.snapshots(), |id| ledger.holds().0.values().any(|hold| hold.snapshots.contains(&id)));
-    let is_safe = |id| {
-        snapshots.is_listed(id)
-            || is_named(id)
-            || snapshots.in_trash(id).is_some_and(|it| is_protected(ledger, &it))
-    };
+    let is_safe = |id| snapshots.is_listed(id) || is_named(id);
     let mut counts = BTreeMap::new();
     for (_, host) in before.into_iter().filter(|(id, _)| !after.contains_key(id) && !is_safe(*id)) {
         *counts.entry(host).or_default() += 1;

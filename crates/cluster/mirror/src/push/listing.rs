@@ -156,7 +156,7 @@ impl Listing {
     }
 }
 
-pub fn is_protected(ledger: &Ledger, forgotten: &Forgotten) -> bool {
+fn is_protected(ledger: &Ledger, forgotten: &Forgotten) -> bool {
     ledger.age() < forgotten.locked_until || ledger.holds().on(&forgotten.snapshot).is_some()
 }
 

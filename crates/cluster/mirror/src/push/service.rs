@@ -239,6 +239,9 @@ impl Pusher {
             options.revising.is_none() && self.is_namesake(&options.address, options.access.as_ref()).await;
         let (url, progress) = (job.url.get_or_init(|| options.name()).clone(), &job.figures);
         let turn = self.turns.lock().entry(identity::plain(&url).into()).or_default().clone();
+        self.replica.reach(self.cluster.ledger.position()).await;
+        options.delay_seen = options.delay_seen.or(self.replica.read().mirror_delay(&url));
+        progress.send_modify(|progress| progress.delay_seen = options.delay_seen);
         let _turn = turn.lock().await;
         self.replica.reach(self.cluster.ledger.position()).await;
         let known = self.replica.read().known_mirror(&url);
@@ -255,6 +258,7 @@ impl Pusher {
         let least_manifest = if options.anew { 0 } else { known.manifest };
         let mut outcome = self.persist(options.clone(), least_manifest, progress).await;
         if outcome.as_ref().is_err_and(is_cut_off) {
+            options.delay_seen = progress.borrow().delay_seen;
             outcome = self.delegate(options.clone(), least_manifest, progress).await.unwrap_or(outcome);
         }
         match &outcome {
@@ -317,7 +321,8 @@ impl Pusher {
         let mut can_make_room = true;
         loop {
             progress.send_modify(|it| {
-                *it = Progress { interruption: it.interruption.take(), ..Progress::default() }
+                let delay_seen = it.delay_seen.or(options.delay_seen);
+                *it = Progress { interruption: it.interruption.take(), delay_seen, ..Progress::default() }
             });
             site.patience.start_anew();
             let Err(error) = attempt.run(&mut enlistment, aim).await else { return Ok(()) };

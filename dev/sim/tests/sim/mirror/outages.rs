@@ -180,6 +180,7 @@ fn options() -> Options {
         is_namesake: false,
         revising: None,
         may_drop: true,
+        delay_seen: None,
     }
 }
 

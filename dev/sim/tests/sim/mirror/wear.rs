@@ -33,6 +33,7 @@ fn worn_packs_are_not_read_back_whatever_else_their_round_could_retire() {
                 is_namesake: false,
                 revising: None,
                 may_drop: true,
+                delay_seen: None,
             };
             let push = async || cairn_mirror::push::push(ledger, options.clone(), |_| {}).await.unwrap();
             let tree = |hour: u64| Tree::of((0..=hour).flat_map(|file| [file * 16, file * 16 + 8]));
