@@ -6,7 +6,8 @@
 
 **Cause.** `followed_links` looked at this machine's paths, though the walk had read another folder in their place.
 
-**Fix.** A path that is read with `--read-from` adds no link to the record, neither its own nor one above it. A restore ignores the links that any import has recorded, for the sake of those that exist.
+**Fix.** A restore ignores the links that an import has recorded, which also covers the imports that exist. The first fix also recorded no link for any path with `--read-from`. That kept an ordinary backup
+from a frozen copy from being restored through its link, which an existing test showed, so it was taken back.
 
 **Cost.** Behind such a link, a restore of an import only adds files, unless the link's end is made its target.
 

@@ -78,14 +78,8 @@ pub struct KeysBefore {
 }
 
 /// A named link that goes unrecorded only makes a restore more careful. One above the named paths is recorded twice: with its
-/// end, and with none, which says that it was a link at all. This machine's links say nothing of a path that is read elsewhere.
-fn followed_links(
-    paths: &[PathBuf],
-    filter: &Filter,
-    mounts: &Mounts,
-    stand_ins: &StandIns,
-) -> BTreeSet<u64> {
-    let paths = Vec::from_iter(paths.iter().filter(|path| !stand_ins.is_foreign(path)).cloned());
+/// end, and with none, which says that it was a link at all.
+fn followed_links(paths: &[PathBuf], filter: &Filter, mounts: &Mounts) -> BTreeSet<u64> {
     let is_above = |folder: &&Path| paths.binary_search_by(|path| path.as_path().cmp(folder)).is_err();
     let above = paths.iter().flat_map(|path| path.ancestors().skip(1).take_while(is_above));
     let above = BTreeSet::from_iter(above.map(Path::to_owned));
@@ -121,7 +115,7 @@ impl Files {
             }
         }
         let ways = Ways::of(&mounts, &selection, &paths, &stand_ins);
-        let followed = followed_links(&paths, &filter, &mounts, &stand_ins);
+        let followed = followed_links(&paths, &filter, &mounts);
         let (met, bare_mounts, thin_images, keys_before, guidance, volumes) = Default::default();
         let mut files = Self {
             selection,
