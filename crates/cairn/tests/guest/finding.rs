@@ -48,6 +48,9 @@ fn a_volume_that_cannot_have_a_snapshot_is_read_live_beside_the_others() -> Resu
     let saved = |paths: [&str; 2]| paths.map(|path| host.saved(&format!("{path}/file")).unwrap());
 
     write_job(&host, &["/srv"], &hooks)?;
+    let named = flaws(&host.run_jobs(3)?);
+    assert!(named.contains("/srv/logs") && named.contains("has changed since"), "{named}");
+    write_job(&host, &["/srv"], &format!("{hooks}\nread_live = ['/srv/logs']"))?;
     let ended = host.run("cairn run")?;
     assert!(ended.code == 0 && ended.stderr.contains("Insufficient"), "{ended:?}");
     assert_eq!(saved(["/srv", "/srv/logs"]), ["old\n", "new\n"]);

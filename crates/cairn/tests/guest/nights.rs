@@ -3,7 +3,7 @@
 use anyhow::Result;
 use cairn_guest::Host;
 
-use crate::{format, host_with_group, left_over, write_job};
+use crate::{flaws, format, host_with_group, left_over, write_job};
 
 /// Returns what the second night has read.
 fn back_up_two_nights(host: &Host, top: &str) -> Result<u64> {
@@ -77,7 +77,9 @@ fn datasets_are_saved_as_of_their_snapshots() -> Result<()> {
     host.sh("zfs create tank/home; zfs create tank/home/bob; zfs create -o quota=20m -o refreservation=20m tank/home/ann
         cd /tank/home; head -c 2M /dev/urandom >ann/upload; echo old | tee ann/mail >bob/mail; zpool sync")?;
     write_job(&host, &["/tank/home"], "after_snapshot = 'cd /tank/home; echo new | tee ann/mail >bob/mail'")?;
-    host.run_jobs(0)?;
+    // Its mail has changed since the other snapshots were made.
+    let named = flaws(&host.run_jobs(3)?);
+    assert!(named.contains("/tank/home/ann") && !named.contains("/tank/home/bob"), "{named}");
     assert_eq!([host.saved("/tank/home/ann/mail")?, host.saved("/tank/home/bob/mail")?], ["new\n", "old\n"]);
     assert_eq!(left_over(&host)?, "");
     Ok(())
