@@ -203,7 +203,7 @@ impl Database {
         machine.ask(&in_shop, "drop table b")?;
         server.stop()?;
 
-        let steps = volumes.replace("data=/var/lib/mysql", &format!("data={}", self.folder));
+        let steps = volumes.replace("saved=/var/lib/mysql", &format!("saved={}", self.folder));
         let steps = steps.replace("SNAPSHOT", "latest");
         // The first run ends between its two moves.
         machine.install("mv", "/bin/mv \"$@\"; exit 1")?;
