@@ -212,7 +212,7 @@ fn gc_frees_the_dead_part_of_a_mostly_live_store_and_a_dry_run_only_says_so() ->
     let (admin, host, source) = (cluster.admin(), cluster.host("web")?, cluster.path("source"));
     (0..20).try_for_each(|n| put(&source, &format!("file{n}"), n, 1_000_000))?;
     let old = host.snapshot(&source)?;
-    (0..20).step_by(5).try_for_each(|n| fs::remove_file(source.join(format!("file{n}"))))?;
+    (2..20).step_by(3).try_for_each(|n| fs::remove_file(source.join(format!("file{n}"))))?;
     let new = host.snapshot(&source)?;
     assert_eq!(admin.json(&GC)?["packs_retired"], 0);
     forget(admin, &[old])?;
@@ -223,7 +223,9 @@ fn gc_frees_the_dead_part_of_a_mostly_live_store_and_a_dry_run_only_says_so() ->
     assert!(number(&done, "epoch") > number(&planned, "epoch") && number(&done, "packs_retired") > 0);
     assert_eq!(done["bytes_freed"], planned["bytes_freed"]);
     let copy_bytes = cluster.stored_bytes() / 3;
-    assert!(copy_bytes * 100 <= 16_000_000 * 115, "{copy_bytes} bytes a copy");
+    // Roomy disks may keep a fifth of the live data as waste. Where below that it ends depends on how the files fell into packs.
+    let (live_bytes, other_bytes) = (14_000_000, 500_000);
+    assert!(copy_bytes <= live_bytes + live_bytes / 5 + other_bytes, "{copy_bytes} bytes a copy");
     assert_eq!(admin.json(&GC)?["packs_retired"], 0);
     host.expect_restores(&new, &source)
 }

@@ -483,8 +483,14 @@ fn whatever_is_asked_of_unequal_nodes_under_faults_the_planner_comes_to_rest_wit
         let slowly = |config: &mut cairn_node::Config| config.store.repair_bytes_per_second = 64 * KIB;
         let cluster = start(&world, 7, "4+2", size, slowly).await;
         let customer = store(&cluster, 15).await;
+        // A drain can keep all backups waiting for room throughout ten rounds, so the faults go on until each host has had two.
+        let is_load_met = || {
+            let ledger = cluster.ledger();
+            ledger.hosts().iter().all(|host| ledger.snapshots().of_host(host.id).count() > 1)
+        };
         let story = async {
-            for _ in 0..10 {
+            for round in (0..).take_while(|&round| round < 10 || !is_load_met()) {
+                assert!(round < 40, "the hosts get no backups through");
                 let changed = change(&cluster).await;
                 sleep(world.dice().up_to(ms(500))).await;
                 let struck = strike(&cluster).await;
