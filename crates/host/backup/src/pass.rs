@@ -15,7 +15,7 @@ use cairn_content::{
         Days,
         signatures::{self, Signatures},
     },
-    image::{Errand, LateCheck, Opened, Outset},
+    image::{Disproofs, Errand, LateCheck, Opened, Outset},
     profile::Stopwatch,
     read::{Limits, Pipes},
     report::{Counters, Observer},
@@ -150,7 +150,12 @@ impl<'a> Reading<'a> {
     pub fn note_commit(&self) {
         let (check, time) = &*self.spot_check.lock();
         self.time_limit.note_commit(check, *time);
-        self.request.source.as_images().inspect(|images| images.late_check.lock().close(*time));
+        if let Some(images) = self.request.source.as_images() {
+            images.late_check.lock().close(*time);
+            if !self.request.dry_run {
+                images.disproofs.lock().note_commit();
+            }
+        }
     }
 
     /// The parent, if the pass may build on it. The source is told what its record says of images.
@@ -173,6 +178,10 @@ impl<'a> Reading<'a> {
         if let Some(images) = source.as_images() {
             let is_same_series =
                 pinned.is_some_and(|parent| parent.record.source == self.request.series.source);
+            // Under this name it is erased with the file cache.
+            let note = self.cache_folder.join(format!("trees-{}.missed", self.request.series.source));
+            let is_read_only = self.request.dry_run && images.disks.errand() != Errand::Check;
+            *images.disproofs.lock() = Disproofs::open(note, is_read_only).into();
             *images.outset.lock() = Outset {
                 parent: record,
                 is_same_series,

@@ -15,7 +15,7 @@ use cairn_nbd::{client::Client, protocol::context};
 use cairn_source::trust::{SpotCheck, Stripes};
 
 use super::{
-    Disk, DiskReport, Disks, Reason,
+    Disk, DiskReport, Disks, Disproofs, Reason,
     batch::{Batch, Section},
     choice::Choice,
     late_check::Unchecked,
@@ -48,6 +48,7 @@ pub struct DiskPass<'a> {
     pub checks_later: bool,
     /// A late spot check has disproved its bitmap.
     pub has_missed_change: bool,
+    pub disproofs: &'a Disproofs,
     pub can_read_unmarked: bool,
 }
 
@@ -72,6 +73,7 @@ impl DiskPass<'_> {
             match self.attempt(&mut server, stripes, &mut report)? {
                 Ok(image) => break image,
                 Err(reason) => {
+                    self.disproofs.note(&self.disk.name, reason);
                     assert!(report.read_whole.replace(reason).is_none(), "a whole read leaves no doubt")
                 }
             }
@@ -102,7 +104,7 @@ impl DiskPass<'_> {
                         None => Some(Reason::ParentInDoubt),
                     }
                 });
-                reason.is_none()
+                reason.inspect(|&reason| self.disproofs.note(&self.disk.name, reason)).is_none()
             })?;
             report.read_whole = reason;
         }
@@ -148,8 +150,10 @@ impl DiskPass<'_> {
 
     /// What speaks against the bitmap before anything is read.
     fn doubt(&self, Server { client, bitmap }: &Server) -> Option<Reason> {
+        let disproof = self.disproofs.of(&self.disk.name);
         match self.earlier {
             _ if self.has_missed_change => Some(Reason::ChangeMissed),
+            _ if disproof.is_some() => disproof,
             Err(reason) => Some(reason),
             Ok(_) if !self.stages.parent.trusts_parent() => Some(Reason::ParentInDoubt),
             Ok(earlier) if earlier.map_or(0, |image| image.len) != client.size_bytes() => {

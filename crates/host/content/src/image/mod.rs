@@ -9,12 +9,13 @@
 //!
 //! The parent must be whole, be of the same series, have a disk of that name and size, and name the bitmap that leaves
 //! the block unmarked. The whole disk is read if the end of its data has changed unmarked, if the spot check finds a
-//! difference, or if a tree can't be read.
+//! difference, or if a tree can't be read. Such [`disproofs`] stand until a snapshot has read the disk whole.
 
 mod batch;
 mod blocks;
 mod choice;
 mod disk;
+mod disproofs;
 mod export;
 mod late_check;
 mod new;
@@ -50,6 +51,7 @@ use parking_lot::Mutex;
 pub use self::place::Opened;
 use self::{disk::DiskPass, old::OldImage};
 pub use self::{
+    disproofs::Disproofs,
     export::Export,
     late_check::LateCheck,
     place::Whereabouts,
@@ -169,6 +171,8 @@ pub struct Images {
     pub disks: Arc<dyn Disks>,
     /// It is set before each pass.
     pub outset: Mutex<Outset>,
+    /// So are these.
+    pub disproofs: Mutex<Arc<Disproofs>>,
     /// So is this, if the pass has a spot check.
     pub late_check: Mutex<LateCheck>,
     /// From the last pass.
@@ -177,7 +181,8 @@ pub struct Images {
 
 impl Images {
     pub fn new(disks: Arc<dyn Disks>) -> Self {
-        Self { disks, outset: Mutex::default(), late_check: Mutex::default(), saved: Mutex::default() }
+        let (outset, disproofs, late_check, saved) = Default::default();
+        Self { disks, outset, disproofs, late_check, saved }
     }
 
     pub fn reports(&self) -> Vec<DiskReport> {
@@ -250,7 +255,7 @@ impl Images {
         let (mut entries, mut saved, mut unchecked) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
         let (spot_check, can_read_unmarked) = (&outset.spot_check, self.disks.can_read_unmarked());
         let (errand, mut late_check) = (self.disks.errand(), std::mem::take(&mut *self.late_check.lock()));
-        let mut due = late_check.due();
+        let (mut due, disproofs) = (late_check.due(), self.disproofs.lock().clone());
         for disk @ Disk { name, note, .. } in &moment.disks {
             stages.report.observer.reading(&|| folder.join(name));
             let pass = DiskPass {
@@ -263,6 +268,7 @@ impl Images {
                 level: outset.level,
                 checks_later: errand == Errand::SaveFirst && late_check.may_put_off(),
                 has_missed_change: matches!(&errand, Errand::Mend(names) if names.contains(name)),
+                disproofs: &disproofs,
                 can_read_unmarked,
             };
             let (image, mut report) = if errand == Errand::Check {
@@ -287,7 +293,7 @@ impl Images {
             let note = if report.is_torn { String::new() } else { note.clone() };
             saved.push((SavedDisk { name: name.clone(), note }, report));
         }
-        self.disks.confirm()?;
+        self.disks.confirm().inspect_err(|_| disproofs.doubt_fresh())?;
         if errand == Errand::Check && due.is_empty() {
             late_check.note_made();
         } else if !unchecked.is_empty() {

@@ -215,6 +215,15 @@ impl Window<'_> {
         if differing.is_empty() {
             return saved;
         }
+        // No snapshot can be flagged once it is committed.
+        if let Some(snapshot) = &report.snapshot {
+            self.runner.listener.hear(Notice::Trouble(error!(
+                Io,
+                "snapshot {snapshot} of {:?} may hold old bytes, since {} changed without a bitmap showing that; restore from a later one",
+                saved.guest,
+                differing.join(" and ")
+            )));
+        }
         let duty = self.enter(Errand::Mend(differing)).await;
         let mended = self.back_up(self.runner, &self.each, number, &duty, self.stop.clone()).await;
         let mended =

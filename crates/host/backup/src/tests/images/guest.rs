@@ -7,7 +7,7 @@ use std::{
 };
 
 use cairn_content::{
-    image::{Address, Disk, DiskReport, Disks, Errand, LateCheck, Moment, Outset},
+    image::{Address, Disk, DiskReport, Disks, Disproofs, Errand, LateCheck, Moment, Outset},
     totals::Finder,
 };
 use cairn_core::Level;
@@ -256,6 +256,7 @@ impl Guest {
             spot_check: self.spot_check.clone(),
         };
         *images.late_check.lock() = LateCheck::open(self.cache.path().join("late"), Timestamp(1), None).0;
+        *images.disproofs.lock() = Disproofs::open(self.cache.path().join("missed"), false).into();
         self.drive.lock().served_bytes = 0;
         self.drive.lock().mapped_bytes = 0;
         let mut setup = Setup::new(KEYS, CHUNK_BYTES, &observer);
@@ -273,6 +274,7 @@ impl Guest {
         if is_dry {
             return Ok(report);
         }
+        images.disproofs.lock().note_commit();
         cache.tidy(root, cache.has_grown_by_a_quarter())?;
         let details =
             Details { root, paths: source.paths(), tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };

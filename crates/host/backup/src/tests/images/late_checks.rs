@@ -93,6 +93,31 @@ fn a_late_check_leaves_out_what_was_marked_since_and_finds_any_other_change() {
 }
 
 #[test]
+fn a_disproved_bitmap_is_not_trusted_until_a_whole_read_is_committed() {
+    for is_late in [true, false] {
+        let mut guest = held_guest(16 * MIB);
+        guest.drive.lock().write(5..6);
+        guest.drive.lock().marked[5] = false;
+        guest.spot_check = SpotCheck::between(Timestamp(0), Timestamp(EVERYTHING.0 - 1));
+        if is_late {
+            assert!(guest.run(Errand::SaveFirst).unwrap().has_late_check);
+            assert_eq!(guest.run(Errand::Check).unwrap().read_whole, Some(Reason::ChangeMissed));
+        } else {
+            guest.drive.lock().is_torn = true;
+            guest.back_up().unwrap_err();
+            guest.drive.lock().is_torn = false;
+        }
+
+        guest.spot_check = SpotCheck::default();
+        // A find on a disk that wasn't held still proves nothing.
+        let (reason, flaws) = if is_late { (Reason::ChangeMissed, 1) } else { (Reason::NoBitmap, 0) };
+        assert_eq!((guest.back_up().unwrap().read_whole, guest.flaws.len()), (Some(reason), flaws));
+        guest.compare();
+        assert_eq!((guest.back_up().unwrap().read_whole, guest.flaws.len()), (None, 0));
+    }
+}
+
+#[test]
 fn overwritten_blocks_are_let_go_although_the_check_is_late() {
     let mut guest = held_guest(16 * MIB);
     let gone = guest.drive.lock().bytes[5 * BLOCK_BYTES..][..BLOCK_BYTES].to_vec();
