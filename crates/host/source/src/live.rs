@@ -46,10 +46,13 @@ impl LiveMounts {
 
     /// Call for each file and folder that is read.
     pub fn note(&self, ctime: Time, path: impl FnOnce() -> PathBuf) {
-        if ctime < self.before_snapshots {
-            return;
+        if ctime >= self.before_snapshots {
+            self.note_changed(path());
         }
-        let path = path();
+    }
+
+    /// Call for each file that has changed while it was read.
+    pub fn note_changed(&self, path: PathBuf) {
         if let Some((mount, true)) = path.ancestors().find_map(|above: &Path| self.parts.get_key_value(above))
         {
             self.changed.lock().entry(mount.clone()).or_insert(path);

@@ -121,6 +121,9 @@ impl<'a> Worker<'_, 'a> {
             file.finish(&mut self.outbox, &parts)
         });
         let (entry, flaw) = finished.map_err(|cause| self.abandon(found, counted_bytes, cause)).ok()?;
+        if let Some(live) = self.stages.trust.live.as_ref().filter(|_| file.has_changed()) {
+            live.note_changed(folder.path_of(name));
+        }
         if matches!(flaw, Some(Flaw::ChangedWhileRead))
             && let Some(last) = self.keep_last_version(found, file.status(), counted_bytes)
         {

@@ -7,6 +7,7 @@ mod following;
 mod guarding;
 mod images;
 mod linking;
+mod live_mounts;
 mod mapping;
 mod misleading;
 mod mounting;
