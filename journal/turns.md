@@ -29,4 +29,4 @@ that was due at one of them, if those hours are over and had no run of it. Witho
 before its hours end would raise an alarm every evening.
 
 A job that lost its hours, nightly or periodic, goes first for 28 days. For one night only, it would lose every other night. Sorting all jobs by the
-end of their hours would change the file's order for hosts that have no trouble.
+end of their hours would change the file's order for hosts that have no trouble. But it passes no job whose hours end sooner, [which would then lose its own](bugs/one-slow-night-starves-first-job.md).

@@ -56,10 +56,10 @@ impl Night<'_> {
         tries.write(self.tries, listener);
         let (start, all_jobs) = (Zoned::now(), self.jobs.clone());
         let run_began = start.timestamp();
-        self.jobs.sort_by_cached_key(|job| Reverse(Note::of(runner, job, None).read().precedence(run_began)));
         if let Some(timetable) = &mut self.timetable {
             self.jobs = timetable.due(self.jobs, &start, listener);
         }
+        self.promote_overtaken(runner, run_began, tries.began());
         self.jobs.sort_by_key(|job| tries.unfinished.contains(job.label()));
         let signal = signal.boxed().shared();
         let is_signalled = || signal.clone().now_or_never().is_some();
@@ -197,6 +197,24 @@ impl Night<'_> {
             Ending::Failed | Ending::OutOfTime => Verdict::GivenUp,
         };
         Ok(NightReport { outcomes, verdict })
+    }
+
+    /// Puts first the jobs that others have kept from their turn, and before them those whose hours end sooner, which would
+    /// lose theirs instead. A periodic job that has failed, and not been overtaken since, stays last.
+    fn promote_overtaken(&mut self, runner: &Runner<'_>, now: Timestamp, first_try: Timestamp) {
+        let timetable = self.timetable.as_ref();
+        let claim = |job: &Job| {
+            let precedence = Note::of(runner, job, None).read().precedence(now);
+            let failed = timetable.and_then(|timetable| timetable.failed_at(job));
+            let end = end_of(job, first_try).filter(|_| failed.is_none() || precedence > failed)?;
+            Some((end, Reverse(precedence)))
+        };
+        let promoted = self.jobs.iter().filter_map(claim).filter(|(_, precedence)| precedence.0.is_some());
+        let Some(last) = promoted.max() else { return };
+        self.jobs.sort_by_cached_key(|job| {
+            let place = claim(job).filter(|claim| *claim <= last);
+            (place.is_none(), place)
+        });
     }
 }
 

@@ -143,8 +143,13 @@ impl Timetable {
             self.write(listener);
         }
         jobs.retain(|job| self.is_due(job, now));
-        jobs.sort_by_key(|job| self.last_run(job).is_some_and(|last| !last.is_saved));
+        jobs.sort_by_key(|job| self.failed_at(job).is_some());
         jobs
+    }
+
+    /// The second at which the job's last run began, if that saved nothing.
+    pub(crate) fn failed_at(&self, job: &Job) -> Option<i64> {
+        self.last_run(job).filter(|last| !last.is_saved).map(|last| last.began_second)
     }
 
     /// Call when the job's turn comes. `None` if another run has it or has done it, or its hours have ended meanwhile.
