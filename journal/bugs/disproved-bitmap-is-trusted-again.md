@@ -6,7 +6,7 @@
 
 **Cause.** The find was kept only in memory. The design relied on the next backup checking the same stripes, but a backup that follows a stop takes the least share. A check before the commit had the same gap.
 
-**Fix.** Each find is noted in the cache at once. That disk is then read whole, and flagged, until a snapshot of it is committed.
+**Fix.** Each find is noted in the cache at once. That disk is then read whole, and flagged, until a snapshot of it is committed. If the disk turns out not to have been held still, it is read whole without the flag.
 Removing the bitmap from QEMU was rejected: it needs a way for each kind of guest, has none under `--nbd`, and the next backup would no longer say that earlier snapshots may be stale.
 
 **Cost.** A disk whose whole read takes several nights gets no snapshot meanwhile, and its job fails. If the cache is lost too, only the spot check finds the change again.

@@ -8,6 +8,7 @@ mod hypervisors;
 mod late_checks;
 mod libvirt;
 mod moving;
+mod next_start;
 mod parts;
 mod places;
 mod restoring;

@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Order,
-    definition::{Definition, Place, Variables},
+    definition::{Definition, Place, Variables, with_boot_files_of},
     folders,
     keeper::Export,
     libvirt::Domain,
-    resting::Resting,
+    resting::{self, Resting},
     stores::Unreadable,
     tpm,
 };
@@ -45,18 +45,25 @@ impl Beside {
         let mut xml = domain.run("dumpxml", &["--migratable", "--security-info"])?;
         let mut beside = Self::default();
         beside.add_state(domain);
-        for (name, path) in &domain.definition.boot_files {
+        let mut boot_files = domain.definition.boot_files.clone();
+        if domain.definition.is_running {
+            let next_xml = domain.run("dumpxml", &["--inactive"])?;
+            let next = Definition::parse(&next_xml)?;
+            let new_disks = beside.add_next_start(domain, &next, order, resting);
+            if let Some(end) = xml.rfind("</devices>") {
+                xml.insert_str(end, &new_disks);
+            }
+            // QEMU has loaded those of this start, which may have been an installer's.
+            if next.boot_files != boot_files {
+                (xml, boot_files) = (with_boot_files_of(&xml, &next_xml)?, next.boot_files);
+            }
+        }
+        for (name, path) in &boot_files {
             match File::open(path).context(|| format!("can't read {path:?}")) {
                 Ok(_) => drop(beside.boot_files.insert(name.to_string(), path.into())),
                 Err(cause) => {
                     beside.unreadable.push(Unreadable::because(name, "a file that the guest boots", cause))
                 }
-            }
-        }
-        if domain.definition.is_running {
-            let new_disks = beside.add_next_start(domain, order, resting)?;
-            if let Some(end) = xml.rfind("</devices>") {
-                xml.insert_str(end, &new_disks);
             }
         }
         beside.files.retain(|name, _| !order.skipped_disks.contains(name));
@@ -104,17 +111,23 @@ impl Beside {
     }
 
     /// Returns the XML of the disks that the saved definition must gain.
-    fn add_next_start(&mut self, domain: &Domain, order: &Order, resting: &mut Resting) -> Result<String> {
-        let (live, next) = (&domain.definition, Definition::parse(&domain.run("dumpxml", &["--inactive"])?)?);
-        let mut new_disks = String::new();
+    fn add_next_start(
+        &mut self,
+        domain: &Domain,
+        next: &Definition,
+        order: &Order,
+        resting: &mut Resting,
+    ) -> String {
+        let (live, mut new_disks) = (&domain.definition, String::new());
         for disk in next.disks.iter().filter(|disk| !live.uses(disk)) {
             let is_taken = live.targets.contains(&disk.target);
             let name = if is_taken { format!("{}-next", disk.target) } else { disk.target.clone() };
-            if order.skipped_disks.contains(&name) {
+            let is_skipped = [&name, &disk.target].iter().any(|name| order.skipped_disks.contains(name));
+            if is_skipped || disk.is_optional && resting::is_missing(domain, disk) {
                 continue;
             }
             match resting.add_for_next_start(domain, disk, &name) {
-                Ok(()) => new_disks.extend((!is_taken).then_some(&*disk.xml_without_place)),
+                Ok(()) => new_disks.extend((!is_taken).then(|| disk.xml_for(live))),
                 Err(cause) => self.unreadable.push(Unreadable::because(
                     &name,
                     "a disk for the guest's next start",
@@ -129,7 +142,7 @@ impl Beside {
                 && live.other_stores.iter().all(|it| it.name != store.name)
         };
         self.unreadable.extend(next.other_stores.iter().filter(is_new).cloned());
-        Ok(new_disks)
+        new_disks
     }
 }
 

@@ -32,6 +32,8 @@ pub struct Definition {
     pub disk_aliases: Vec<String>,
     /// Likewise.
     pub targets: Vec<String>,
+    /// Of all its devices.
+    pub drive_addresses: Vec<DriveAddress>,
     /// What holds data besides the disks, under the names that it has while the guest runs.
     pub other_stores: Vec<Unreadable>,
 }
@@ -50,8 +52,55 @@ pub struct DefinedDisk {
     pub layers: Vec<Layer>,
     /// Whether the definition says that there are no others, whatever the last one's header names.
     pub is_chain_ended: bool,
+    /// The guest starts without it if it is missing.
+    pub is_optional: bool,
     /// Its `<disk>`, without the address and the boot order, which another disk may have in another definition.
-    pub xml_without_place: String,
+    xml_without_place: String,
+    /// With the XML of that address.
+    drive_address: Option<(DriveAddress, String)>,
+}
+
+/// The kind of bus, and the place on it.
+pub type DriveAddress = [Option<String>; 5];
+
+impl DefinedDisk {
+    /// Its `<disk>` for another definition. libvirt derives a drive's missing address from its name, even if that one is taken.
+    pub fn xml_for(&self, other: &Definition) -> String {
+        let mut xml = self.xml_without_place.clone();
+        let free =
+            self.drive_address.as_ref().filter(|(address, _)| !other.drive_addresses.contains(address));
+        if let Some(((_, address), end)) = free.zip(xml.rfind("</disk>")) {
+            xml.insert_str(end, address);
+        }
+        xml
+    }
+}
+
+fn drive_address(drive: Node) -> Option<(DriveAddress, String)> {
+    let address = child(drive, "address").filter(|it| it.attribute("type") == Some("drive"))?;
+    let [controller, bus, target, unit] =
+        ["controller", "bus", "target", "unit"].map(|it| address.attribute(it));
+    // A `<hostdev>` names no bus.
+    let kind = attribute(drive, "target", "bus").or(drive.attribute("type"));
+    let xml = drive.document().input_text()[address.range()].into();
+    Some(([kind, controller, bus, target, unit].map(|it| it.map(Into::into)), xml))
+}
+
+/// `xml` with the files that `other` boots, and their command line, in place of its own.
+pub fn with_boot_files_of(xml: &str, other: &str) -> Result<String> {
+    let places = |text| -> Result<Vec<_>> {
+        let document = parse_xml(text)?;
+        let parts = child(document.root_element(), "os").into_iter().flat_map(|os| os.children());
+        let is_booted = |it: &Node| it.has_tag_name("cmdline") || BOOT_FILES.contains(&it.tag_name().name());
+        Ok(parts.filter(is_booted).map(|it| it.range()).collect())
+    };
+    let mut changed = xml.to_owned();
+    places(xml)?.into_iter().rev().for_each(|own| changed.replace_range(own, ""));
+    let end = child(parse_xml(&changed)?.root_element(), "os").map(|os| os.range().end);
+    if let Some(end) = end.and_then(|end| changed[..end].strip_suffix("</os>").map(str::len)) {
+        changed.insert_str(end, &String::from_iter(places(other)?.into_iter().map(|place| &other[place])));
+    }
+    Ok(changed)
 }
 
 pub struct Layer {
@@ -123,6 +172,7 @@ impl Definition {
                 .clone()
                 .filter_map(|drive| Some(attribute(drive, "target", "dev")?.into()))
                 .collect(),
+            drive_addresses: devices().filter_map(|device| Some(drive_address(device)?.0)).collect(),
             tpm: devices().find_map(emulated_tpm),
             disks: devices().filter(is_disk).map(disk).collect(),
             disk_aliases: drives
@@ -246,6 +296,8 @@ fn disk(disk: Node) -> DefinedDisk {
     }
     DefinedDisk {
         xml_without_place,
+        drive_address: drive_address(disk),
+        is_optional: attribute(disk, "source", "startupPolicy") == Some("optional"),
         target: attribute(disk, "target", "dev").unwrap_or_default().into(),
         alias: attribute(disk, "alias", "name").unwrap_or_default().into(),
         is_chain_ended: layers.clone().last().is_some_and(|last| child(last, "backingStore").is_some()),

@@ -113,8 +113,12 @@ enum Progress {
 enum Word {
     Shown(Moment),
     Filled,
-    Held,
-    Ended { kept: Result<()>, cleared: Result<()> },
+    /// But for the disks of these names.
+    Held(Vec<String>),
+    Ended {
+        kept: Result<()>,
+        cleared: Result<()>,
+    },
 }
 
 fn send(mut line: impl Write, message: &impl Serialize) -> io::Result<()> {
@@ -177,9 +181,13 @@ impl Keeper {
     }
 
     /// Call this after the last read. Unless it succeeds, what was read may be of any later time.
-    pub fn confirm(&mut self) -> Result<()> {
+    /// So may the disks whose names it returns.
+    pub fn confirm(&mut self) -> Result<Vec<String>> {
         let _ = send(self.line.get_ref(), &Progress::Read);
-        self.hear().map(drop)
+        let Word::Held(changed) = self.hear()? else {
+            unreachable!("a keeper then says whether its moment held")
+        };
+        Ok(changed)
     }
 
     /// Waits until the guest is released. Returns why the keeper gave the backup up, and why something is left over.
@@ -198,7 +206,10 @@ impl Keeper {
 }
 
 /// The keeper's end of the line.
-pub struct Backup(());
+#[derive(Default)]
+pub struct Backup {
+    changed: Vec<String>,
+}
 
 impl Backup {
     fn exchange(word: &Word) -> Option<Progress> {
@@ -215,9 +226,14 @@ impl Backup {
         Ok(heard == Some(Progress::Read))
     }
 
+    /// The moment didn't hold for these disks, which the guest doesn't run from.
+    pub fn note_changed(&mut self, file_names: Vec<String>) {
+        self.changed = file_names;
+    }
+
     /// Says that the moment has held, and returns whether the backup is known to have committed it.
     pub fn confirm(&mut self) -> bool {
-        Self::exchange(&Word::Held) == Some(Progress::Committed)
+        Self::exchange(&Word::Held(self.changed.clone())) == Some(Progress::Committed)
     }
 }
 
@@ -285,10 +301,10 @@ fn keep(order: &Order, scratch: &Scratch) -> (Result<()>, bool) {
     match find_and_clear(&order.guest, scratch) {
         // Another client may be waiting for the monitor, so the guest is cleared before this connection ends.
         Ok(Found::Running(machine)) => (
-            running::keep(&*machine, order, scratch, &mut Backup(())),
+            running::keep(&*machine, order, scratch, &mut Backup::default()),
             running::clear(&*machine, scratch).is_ok(),
         ),
-        Ok(Found::Stopped(domain)) => (stopped::keep(&domain, order, scratch, &mut Backup(())), true),
+        Ok(Found::Stopped(domain)) => (stopped::keep(&domain, order, scratch, &mut Backup::default()), true),
         Ok(Found::Gone(cause)) => (Err(cause), true),
         // Another backup has the guest, and what there is to clear is that one's.
         Err(cause) if cause.is(ErrorKind::Unavailable) => (Err(cause), true),

@@ -63,6 +63,11 @@ fn path_of(domain: &Domain, layer: &Layer) -> Result<String> {
     }
 }
 
+/// Whether its image is known not to exist.
+pub fn is_missing(domain: &Domain, disk: &DefinedDisk) -> bool {
+    path_of(domain, &disk.layers[0]).is_ok_and(|path| fs::exists(path).is_ok_and(|exists| !exists))
+}
+
 fn describe(domain: &Domain, layers: &[Layer], is_chain_ended: bool) -> Result<Value> {
     let path = path_of(domain, &layers[0])?;
     let is_file = fs::metadata(&path).context(|| format!("can't find {path:?}"))?.is_file();
@@ -142,8 +147,8 @@ pub struct Resting<'a> {
     daemon: Option<(Daemon, Line)>,
     pub exports: Vec<Export>,
     pub origins: Origins,
-    /// The files of each disk, and their stamp from before they were read.
-    stamps: Vec<(Vec<PathBuf>, String)>,
+    /// Each export's name in the snapshot, its files, and their stamp from before they were read.
+    stamps: Vec<(String, Vec<PathBuf>, String)>,
 }
 
 impl<'a> Resting<'a> {
@@ -171,10 +176,17 @@ impl<'a> Resting<'a> {
     }
 
     pub fn check_unchanged(&self) -> Result<()> {
-        for (files, before) in &self.stamps {
+        for (_, files, before) in &self.stamps {
             ensure!(stamp_of(files)? == *before, Io, "{:?} changed while it was read", files[0]);
         }
         Ok(())
+    }
+
+    /// The names in the snapshot of those that [`Self::check_unchanged`] would fail for.
+    pub fn changed(&self) -> Vec<String> {
+        let changed =
+            self.stamps.iter().filter(|(_, files, before)| stamp_of(files).ok().as_ref() != Some(before));
+        changed.map(|(name, ..)| name.clone()).collect()
     }
 
     fn export(
@@ -230,7 +242,7 @@ impl<'a> Resting<'a> {
             self.exports.push(disk.export((line, &socket), &disk.node.node_name, changes)?);
         }
         // The backup itself finds out whether other writers have changed it.
-        self.stamps.extend((writers != Writers::Several).then_some((files, before)));
+        self.stamps.extend((writers != Writers::Several).then_some((disk.file_name, files, before)));
         Ok(())
     }
 }

@@ -186,7 +186,11 @@ fn show(
             }
             stages.values().try_for_each(|stage| stage.empty(scratch))?;
             views.iter().try_for_each(|view| scratch.check_written(&view.scratch_image))?;
-            resting.check_unchanged()?;
+            // A disk that the guest has yet to get mustn't cost the snapshot of the others. A dry run has none to lose.
+            if order.is_dry_run {
+                resting.check_unchanged()?;
+            }
+            backup.note_changed(resting.changed());
             check_held(machine, &views, &held).map(|()| true)
         })
     })?;

@@ -112,7 +112,7 @@ impl Survey {
         }
         for (&path, &[had, has]) in &judge.own {
             let earlier = peaks.remove(path).unwrap_or_default();
-            if had.files == 0 && earlier.is_empty() {
+            if had.files == 0 && earlier.is_empty() || judge.has_become_its_disk(path, had) {
                 continue;
             }
             let mut night = Loss { path: bytes(path), had, has, unmounted: None, hold, expired_peak: None };
@@ -200,6 +200,14 @@ impl<'a> Judge<'a> {
         let has_left = is_within(path, &self.links) || !self.is_there(path);
         let is_target = self.survey.layout.links.iter().any(|(_, real)| place.starts_with(real));
         (has_left && (is_target || has.bytes > 0)).then_some((place, has))
+    }
+
+    /// Whether a guest's `DISK-next.raw` is gone because the guest has started again, and `DISK.raw` now has its data.
+    fn has_become_its_disk(&self, path: &Path, had: Totals) -> bool {
+        let disk = path.to_str().and_then(|path| path.strip_suffix("-next.raw"));
+        let Some(disk) = disk.filter(|_| self.survey.folder_of_disks.is_some()) else { return false };
+        let has = self.own.get(Path::new(&format!("{disk}.raw"))).map(|own| own[1]);
+        !self.is_there(path) && has.is_some_and(|has| has.files > 0 && !self.survey.has_fallen(has, had))
     }
 
     /// Brings a loss up to date, and says whether it is one.

@@ -57,8 +57,8 @@ impl Disks for Export {
     }
 
     /// The second reading shows whether it held still.
-    fn confirm(&self) -> Result<()> {
-        Ok(())
+    fn confirm(&self) -> Result<Vec<String>> {
+        Ok(Vec::new())
     }
 
     fn can_read_unmarked(&self) -> bool {

@@ -81,7 +81,8 @@ pub trait Disks: Send + Sync {
         unreachable!("{name} isn't staged")
     }
     /// Is called after the last read, and before the commit. It fails unless all that was read was of that moment.
-    fn confirm(&self) -> Result<()>;
+    /// The disks that it names are an exception, and count as torn.
+    fn confirm(&self) -> Result<Vec<String>>;
     /// Whether an export with a bitmap also has the blocks that aren't marked. If not, the bitmap can't be checked.
     fn can_read_unmarked(&self) -> bool {
         true
@@ -282,18 +283,21 @@ impl Images {
             report.has_late_check = !report.unchecked.is_empty();
             unchecked
                 .extend(report.has_late_check.then(|| (name.clone(), std::mem::take(&mut report.unchecked))));
-            if report.read_whole == Some(Reason::ChangeMissed) {
-                stages.report.flaw(&folder.join(name), Flaw::BitmapMissedChange);
-            }
-            if report.is_torn {
-                stages.report.flaw(&folder.join(name), Flaw::ChangedWhileRead);
-            }
             entries.insert(name, image.into());
-            // No bitmap need mark the blocks that were read wrongly.
-            let note = if report.is_torn { String::new() } else { note.clone() };
-            saved.push((SavedDisk { name: name.clone(), note }, report));
+            saved.push((SavedDisk { name: name.clone(), note: note.clone() }, report));
         }
-        self.disks.confirm().inspect_err(|_| disproofs.doubt_fresh())?;
+        let changed = self.disks.confirm().inspect_err(|_| disproofs.doubt_fresh())?;
+        for (SavedDisk { name, note }, report) in &mut saved {
+            if report.read_whole == Some(Reason::ChangeMissed) && !changed.contains(name) {
+                stages.report.flaw(&folder.join(&name), Flaw::BitmapMissedChange);
+            }
+            report.is_torn |= changed.contains(name);
+            if report.is_torn {
+                stages.report.flaw(&folder.join(&name), Flaw::ChangedWhileRead);
+                // No bitmap need mark the blocks that were read wrongly.
+                note.clear();
+            }
+        }
         if errand == Errand::Check && due.is_empty() {
             late_check.note_made();
         } else if !unchecked.is_empty() {

@@ -91,10 +91,10 @@ impl Disks for GuestsDisks {
         self.duty.lane.leave();
     }
 
-    fn confirm(&self) -> Result<()> {
-        self.keeper.lock().as_mut().ok_or_else(cairn_client::passes::interrupted)?.confirm()?;
+    fn confirm(&self) -> Result<Vec<String>> {
+        let changed = self.keeper.lock().as_mut().ok_or_else(cairn_client::passes::interrupted)?.confirm()?;
         // The keeper has now given its scratch space back.
         self.duty.lane.stop_reading();
-        Ok(())
+        Ok(changed)
     }
 }

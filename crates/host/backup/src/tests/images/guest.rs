@@ -202,9 +202,9 @@ impl Disks for Hypervisor {
         self.errand.clone()
     }
 
-    fn confirm(&self) -> Result<()> {
+    fn confirm(&self) -> Result<Vec<String>> {
         ensure!(!self.drive.lock().is_torn, Io, "the job is gone");
-        Ok(())
+        Ok(Vec::new())
     }
 }
 
