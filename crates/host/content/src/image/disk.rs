@@ -152,13 +152,15 @@ impl DiskPass<'_> {
     fn doubt(&self, Server { client, bitmap }: &Server) -> Option<Reason> {
         let disproof = self.disproofs.of(&self.disk.name);
         match self.earlier {
-            _ if self.has_missed_change => Some(Reason::ChangeMissed),
-            _ if disproof.is_some() => disproof,
+            _ if self.has_missed_change || disproof == Some(Reason::ChangeMissed) => {
+                Some(Reason::ChangeMissed)
+            }
             Err(reason) => Some(reason),
             Ok(_) if !self.stages.parent.trusts_parent() => Some(Reason::ParentInDoubt),
             Ok(earlier) if earlier.map_or(0, |image| image.len) != client.size_bytes() => {
                 Some(Reason::Resized)
             }
+            Ok(_) if disproof.is_some() => disproof,
             Ok(_) if self.disk.bitmap.is_none() => Some(Reason::NoBitmap),
             Ok(_) => {
                 (!bitmap.as_ref().unwrap_or(client).has_context(BITMAP)).then_some(Reason::BitmapNotExported)
