@@ -621,10 +621,11 @@ mod tests {
             };
             let asking = async {
                 let is_listed = listing.as_ref().is_some_and(|page| page.starts_with("<ListBucketResult>"));
-                let has_no_lock = bucket.object_lock().await.is_ok_and(|lock| lock.is_none());
+                // A gateway's page doesn't show that there is no lock. It is a refusal to say, once the server has answered.
+                let (lock, is_servers_word) = (bucket.object_lock().await, refusal.contains("NoSuchKey"));
                 assert_eq!(
-                    has_no_lock,
-                    is_listed || refusal.contains("NoSuchKey"),
+                    [matches!(lock, Ok(None)), lock.is_err_and(|error| error.is(ErrorKind::Denied))],
+                    [is_servers_word, is_listed && !is_servers_word],
                     "{refusal:?}, {listing:?}"
                 );
                 assert!(is_listed || bucket.list("packs").next().await.is_some_and(|first| first.is_err()));
