@@ -49,6 +49,9 @@ pub struct Pool<S> {
     planned_bytes: usize,
     rounds: Rounds,
     on_disk: Room,
+    /// The same until a batch's closings are done, since the drafts of what may be a database wait for those. Late batches
+    /// don't count here, as the closings wait for them.
+    unclosed: Room,
 }
 
 type Writing = Task<Result<Vec<Notice>>>;
@@ -61,6 +64,7 @@ struct Started {
     links: Vec<Link>,
     closings: Vec<Closing>,
     _planned: OwnedSemaphorePermit,
+    _unclosed: Taken,
 }
 
 impl<S: Source> Pool<S> {
@@ -79,6 +83,7 @@ impl<S: Source> Pool<S> {
             // One round is written while the one before is synced.
             rounds: Rounds::new(planned_bytes / 2),
             on_disk: Room::default(),
+            unclosed: Room::default(),
             source,
         }))
     }
@@ -102,7 +107,7 @@ impl<S: Source> Pool<S> {
             started
         });
         let mut outcome = Ok(());
-        while let Some(Started { writing, notices, checked, links, closings, _planned }) =
+        while let Some(Started { writing, notices, checked, links, closings, _planned, _unclosed }) =
             batches.recv().await
         {
             // After a failure this only waits for the batches under way, so that each removes its drafts.
@@ -262,10 +267,12 @@ impl<S: Source> Pool<S> {
             self.rounds.add(memory_bytes, batch.content_bytes);
             let (notices, checked) = (mem::take(&mut batch.notices), mem::take(&mut batch.checked));
             let (links, closings) = (mem::take(&mut batch.links), mem::take(&mut batch.closings));
+            let free_bytes = self.free_bytes_for(&batch).await;
+            let _unclosed = self.unclosed.take(&batch, free_bytes, &self.rounds).await;
             let (writing, _planned) =
-                (self.start_writing(batch, stored).await?, room.expect("it is never closed"));
+                (self.start_writing(batch, stored, free_bytes).await?, room.expect("it is never closed"));
             if let Err(mpsc::error::SendError(unwanted)) =
-                batches.send(Started { writing, notices, checked, links, closings, _planned })
+                batches.send(Started { writing, notices, checked, links, closings, _planned, _unclosed })
             {
                 // Aborted, it would let go of its draft on another thread, perhaps after the process has exited.
                 let _ = unwanted.writing.await;
@@ -273,8 +280,13 @@ impl<S: Source> Pool<S> {
         }
     }
 
-    async fn start_writing(self: &Arc<Self>, batch: Batch, stored: Vec<Result<Bytes>>) -> Result<Writing> {
-        let on_disk = self.on_disk.take(&batch, self.free_bytes_for(&batch).await, &self.rounds).await;
+    async fn start_writing(
+        self: &Arc<Self>,
+        batch: Batch,
+        stored: Vec<Result<Bytes>>,
+        free_bytes: u64,
+    ) -> Result<Writing> {
+        let on_disk = self.on_disk.take(&batch, free_bytes, &self.rounds).await;
         let room = self.in_flight.clone().acquire_many_owned(places_for_batch(batch.content_bytes)).await;
         let room = room.map_err(|_| error!(Io, "the restore has failed"))?;
         Ok(self.source.env().spawn(self.clone().write_batch(batch, stored, room, on_disk)))
@@ -400,7 +412,8 @@ impl<S: Source> Pool<S> {
             self.tools.progress.unless_interrupted(fetched.try_next()).await?
         {
             batch.notices.drain(..).for_each(&mut *report);
-            writing.push_back(self.start_writing(batch, stored).await?);
+            let free_bytes = self.free_bytes_for(&batch).await;
+            writing.push_back(self.start_writing(batch, stored, free_bytes).await?);
             if writing.len() > LATE_AT_ONCE
                 && let Some(oldest) = writing.pop_front()
             {

@@ -105,6 +105,18 @@ fn without_room_for_the_old_files_a_restore_verifies_first() -> Result<()> {
     )
 }
 
+/// Any file of whole pages may be an encrypted database, so its draft waits for its logs.
+#[test]
+fn drafts_that_wait_for_slow_renames_stay_within_the_free_space() -> Result<()> {
+    script(
+        r#"mkdir site; mount -t tmpfs -o size=48m tmpfs site; trap 'umount -l site' EXIT
+        fill() { for number in $(seq 36); do head -c 1M /dev/urandom >site/$number; done; }
+        fill; cp -a site ../saved; cairn backup site; fill
+        strace -f -o /dev/null -e trace=renameat2 -e inject=renameat2:delay_exit=30ms "$0" restore latest $W --strip-prefix $W --despite-damage
+        diff -r site ../saved"#,
+    )
+}
+
 #[test]
 fn a_closed_folder_of_a_third_user_or_a_running_restore_is_named_and_left() -> Result<()> {
     let body = r#"put site/a site/b; cairn backup site; put site/cron; killed_at_end --delete; planted=$(echo site/.cairn-aside-*)
