@@ -249,6 +249,9 @@ impl Eraser {
                     doubt = twins::named_view(reader, version, erased, &places).await?;
                 }
             }
+            if doubt.is_none() {
+                doubt = twins::log_of_database(reader, version, &survey.files, &places).await;
+            }
             progress.report.doubts.remove(&version.id());
             progress
                 .report

@@ -31,6 +31,8 @@ pub struct Survey {
     /// The erased folders' listings with an entry that no other folder is likely to have.
     pub listings: FxHashSet<ChunkId>,
     pub pointers: BTreeSet<(SnapshotPath, Vec<u8>)>,
+    /// The paths that are a file in some record.
+    pub files: BTreeSet<SnapshotPath>,
     /// See [`twins::guests_at`].
     pub guests: BTreeSet<SourceId>,
     /// The snapshots that lack one of the paths only by an erasure of other paths, which could still be undone.
@@ -131,6 +133,7 @@ impl Survey {
                 Ok(None) => continue,
                 Ok(Some(entry)) => {
                     self.note_pointers(version, path, &entry);
+                    self.files.extend(matches!(entry.kind, Kind::File(_)).then(|| path.clone()));
                     if let Kind::Directory(top) = entry.kind
                         && !version.views().any(|(view, _)| view.contains(path))
                     {

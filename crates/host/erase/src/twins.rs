@@ -1,10 +1,11 @@
-//! Other paths that may be the erased folder itself, though their listings differ. The admin must judge those.
+//! Other paths that may be the erased folder itself, though their listings differ, or a part of an erased database. The admin must judge those.
 
 use std::collections::BTreeSet;
 
 use cairn_client::ChunkReader;
 use cairn_core::{Error, Result, SourceId, error};
 use cairn_format::tree::{Entry, Kind};
+use cairn_restore::sqlite::logs_beside;
 use cairn_snapshot::read::SnapshotPath;
 
 use crate::{
@@ -38,6 +39,33 @@ pub fn renamed_guest(
         Invalid,
         "{other} is in the series of an erased guest; if it is that guest, add it with --path"
     ))
+}
+
+/// The log of an SQLite database has its latest rows, also once the main file is erased.
+pub async fn log_of_database(
+    reader: &ChunkReader,
+    version: &Version,
+    files: &BTreeSet<SnapshotPath>,
+    places: &[SnapshotPath],
+) -> Option<Error> {
+    let tree = version.tree(reader);
+    for file in places.iter().filter(|place| files.contains(place)) {
+        let logs = match tree.kind_at(&file.parent()).await {
+            Ok(Some(Kind::Directory(_))) => logs_beside(&tree, file).await,
+            other => other.map(|_| Vec::new()),
+        };
+        match logs.map(|logs| logs.into_iter().find(|log| !goes(log, places))) {
+            Ok(None) => {}
+            Ok(Some(log)) => {
+                return Some(error!(
+                    Invalid,
+                    "{log} is a log of {file}, and has rows of it; add it with --path"
+                ));
+            }
+            Err(cause) => return Some(cause),
+        }
+    }
+    None
 }
 
 /// No record counts a path that the backup was given as a second view, and its files may have changed between the two visits.

@@ -9,8 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 const PATHS_AT_ONCE: usize = 64;
 
 /// The logs that a snapshot has beside the file at `path`, and without which SQLite would see other rows in it.
-/// Only a log's header tells, since an encrypted database has none. A log that can't be read counts.
 pub async fn saved_logs(tree: &Tree, path: &SnapshotPath) -> Result<Vec<SnapshotPath>> {
+    let logs = logs_beside(tree, path).await?;
+    let is_file = !logs.is_empty() && matches!(tree.kind_at(path).await, Ok(Some(Kind::File(_))) | Err(_));
+    Ok(if is_file { logs } else { Vec::new() })
+}
+
+/// The same, whatever is at `path`. Only a log's header tells, since an encrypted database has none. A log that can't be read counts.
+pub async fn logs_beside(tree: &Tree, path: &SnapshotPath) -> Result<Vec<SnapshotPath>> {
     let Some(name) = path.components().last() else { return Ok(Vec::new()) };
     let mut logs = Vec::new();
     for (part, log) in names_of(name).iter().enumerate().take(SHARED_MEMORY).skip(1) {
@@ -30,8 +36,7 @@ pub async fn saved_logs(tree: &Tree, path: &SnapshotPath) -> Result<Vec<Snapshot
         };
         logs.extend(is_log.then_some(log));
     }
-    let is_file = !logs.is_empty() && matches!(tree.kind_at(path).await, Ok(Some(Kind::File(_))) | Err(_));
-    Ok(if is_file { logs } else { Vec::new() })
+    Ok(logs)
 }
 
 /// The `paths`, and the [saved logs](saved_logs) of the databases among them.

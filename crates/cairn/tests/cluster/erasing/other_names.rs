@@ -79,3 +79,21 @@ fn an_undo_does_not_take_back_a_later_erasure_of_one_of_its_paths() -> Result<()
     assert!(undone.code == Some(1) && undone.stderr.contains("erased later"), "{undone:?}");
     Ok(())
 }
+
+#[test]
+fn the_log_of_an_erased_database_is_named_until_it_is_erased_too() -> Result<()> {
+    let site = Site::start(ClusterSpec::nodes(1))?;
+    let (database, log) = (site.homes.join("shop.db"), site.homes.join("shop.db-wal"));
+    write(&database, &noise(1, 4096))?;
+    write(&log, b"\x37\x7f\x06\x82rows")?;
+    write(&site.homes.join("shop.db-journal"), b"only named like a log")?;
+    site.host.run(&["backup", text(&site.homes)])?.ok()?;
+    let erase = ["erase", "--host=web", "--yes", "--path", text(&database)];
+    for _ in 0..2 {
+        let erased = site.admin.run(&erase)?;
+        assert!(erased.code == Some(3) && erased.stdout.contains("shop.db-wal is a log"), "{erased:?}");
+    }
+    site.admin.run(&[&erase[..], &["--path", text(&log)]].concat())?.ok()?;
+    assert!(!site.host.run(&["ls", "latest", text(&site.homes)])?.ok()?.stdout.contains("shop.db-wal"));
+    Ok(())
+}
