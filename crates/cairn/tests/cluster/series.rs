@@ -467,3 +467,21 @@ fn no_burst_pushes_out_a_days_first_snapshot_unless_the_admin_lowers_the_floor()
     admin.json(&lower)?;
     cairn_lab::harness::wait_for("the first to expire", || Ok((listed()? == made[3..]).then_some(())))
 }
+
+#[test]
+fn credentials_that_are_left_out_are_no_loss_of_their_folder() -> Result<()> {
+    let cluster = crate::start(cairn_lab::harness::ClusterSpec::nodes(1))?;
+    let (host, folder) = (cluster.host("web")?, cluster.path("ops"));
+    let files = Vec::from_iter((0..8).map(|number| folder.join(format!("web{number}.toml"))));
+    cairn_lab::fleet::write(&folder.join("README"), b"notes")?;
+    files.iter().try_for_each(|file| cairn_lab::fleet::write(file, &[b'x'; 500]))?;
+    host.run(&["backup", crate::text(&folder)])?.ok()?;
+    std::fs::remove_file(&files[0])?;
+    cluster.admin().run(&["host", "add", "other", "--out", crate::text(&files[0])])?.ok()?;
+    files[1..].iter().try_for_each(|file| std::fs::copy(&files[0], file).map(drop))?;
+    for _ in 0..2 {
+        let backup = host.run(&["backup", crate::text(&folder)])?.ok()?;
+        assert!(!backup.stderr.contains("incomplete"), "{backup:?}");
+    }
+    Ok(())
+}

@@ -69,6 +69,8 @@ pub struct Survey {
     pub(super) named: BTreeSet<PathBuf>,
     /// Where those of a named path were saved last time, if that was elsewhere, and where they are now.
     moved: BTreeMap<PathBuf, PathBuf>,
+    /// The files that are left out by rule.
+    passed_over: BTreeSet<PathBuf>,
     /// The series' listed snapshots, oldest first. They are needed only if it [has declined](Self::has_declined).
     pub listed: Vec<(Timestamp, SnapshotId)>,
     /// What the walk has counted already.
@@ -173,6 +175,7 @@ impl Survey {
     pub fn pass_over(&mut self, file: &Path) {
         self.named.remove(file);
         self.parts.remove(file);
+        self.passed_over.insert(file.into());
     }
 
     /// Has each of a guest's disks judged by itself, by its bytes that aren't holes. Give those of the parent's disks that
@@ -336,7 +339,23 @@ impl Survey {
                 changed().or_else(|| afresh(new))
             });
         }
+        self.discount_passed_over(nodes);
         self.judge_views(nodes, root);
+    }
+
+    /// The parent may have files that are now left out by rule. The folders above them haven't lost those.
+    fn discount_passed_over(&mut self, nodes: Nodes) {
+        let Some(before) = &self.before else { return };
+        let mut old_tree = Finder::new(before.details.root);
+        for file in std::mem::take(&mut self.passed_over) {
+            let Some(Some(Kind::File(content))) = old_tree.find(nodes, &file) else { continue };
+            for above in file.ancestors() {
+                if let Some(Surveyed { totals: [Some(had), _], .. }) = self.parts.get_mut(above) {
+                    had.files = had.files.saturating_sub(1);
+                    had.bytes = had.bytes.saturating_sub(content.size());
+                }
+            }
+        }
     }
 
     /// A view whose origin was left out has the only copy of its files, and so is a mount like any other.
