@@ -181,3 +181,71 @@ fn a_database_that_is_named_by_itself_is_saved_with_its_log() {
         assert!(host.content(&host.entry(&host.path("app/shop.db-wal"))) == log(version));
     }
 }
+
+/// Backs up `app/m/shop.db`, which is written before the backup or while `app/a` is read. `take_away` gets its folder later.
+fn back_up_short_lived(is_newborn: bool, has_log: bool, take_away: fn(&Path)) -> (Host, Outcome) {
+    let mut host = Host::new();
+    host.write("app/a", noise(8, 300_001));
+    host.write("app/m/other", "text");
+    host.write("app/z/last", noise(9, 300_001));
+    if !is_newborn {
+        host.write("app/m/shop.db", main_file(0));
+    }
+    next_tick();
+    host.on_opening("last", move |folder, count| {
+        if count == 1 {
+            take_away(&folder.join("m"))
+        }
+    });
+    let (folder, mut hook, mut is_due) = (host.path("app/m"), host.on_open.take().unwrap(), true);
+    host.on_open = Some(Box::new(move || {
+        if std::mem::take(&mut is_due) {
+            next_tick();
+            fs::write(folder.join("shop.db"), main_file(1)).unwrap();
+            has_log.then(|| fs::write(folder.join("shop.db-wal"), log(1)).unwrap());
+            next_tick();
+        }
+        hook();
+    }));
+    let outcome = host.back_up();
+    assert!(outcome.read.iter().any(|name| name == "shop.db"), "{:?}", outcome.read);
+    (host, outcome)
+}
+
+fn remove_database(folder: &Path) {
+    fs::remove_file(folder.join("shop.db-wal")).ok();
+    fs::remove_file(folder.join("shop.db")).unwrap();
+}
+
+fn remove_folder(folder: &Path) {
+    fs::remove_dir_all(folder).unwrap();
+}
+
+#[test]
+fn a_whole_copy_of_a_database_that_has_gone_stays_and_is_no_flaw() {
+    for take_away in [remove_database, remove_folder] {
+        let (host, outcome) = back_up_short_lived(true, false, take_away);
+        assert_eq!(outcome.flaws, [] as [&str; 0]);
+        assert!(host.content(&host.entry(&host.path("app/m/shop.db"))) == main_file(1));
+    }
+}
+
+#[test]
+fn a_doubtful_copy_of_a_database_that_came_and_went_is_left_out() {
+    let (host, outcome) = back_up_short_lived(true, true, remove_database);
+    host.assert_saved_with_totals(&outcome);
+}
+
+#[test]
+fn a_doubtful_copy_of_an_older_database_that_has_gone_stays_and_is_named() {
+    let (host, outcome) = back_up_short_lived(false, true, remove_database);
+    assert_eq!(outcome.flaws, ["shop.db: changed while it was read"]);
+    assert!(host.content(&host.entry(&host.path("app/m/shop.db"))) == main_file(1));
+}
+
+/// A known issue: it should be left out, as above.
+#[test]
+fn a_database_with_a_log_that_came_and_went_is_still_named_if_its_folder_went_too() {
+    let (_, outcome) = back_up_short_lived(true, true, remove_folder);
+    assert_eq!(outcome.flaws, ["shop.db: changed while it was read"]);
+}
