@@ -73,6 +73,8 @@ impl Assess for Status {
         let is_sound = |report: &NodeReport| {
             report.failure().is_none()
                 && report.caught_up
+                // Until then, the loss of one node could put the list of snapshots in doubt.
+                && report.unmet.is_empty()
                 && report.index_loaded
                 && !report.differs
                 && report.missing_shards == Some(0)
