@@ -84,3 +84,31 @@ The runner retries a script only within its first seven minutes. Two new tests o
 Three scripts were left as they are, after runs on an overloaded machine. In `one-search-takes-gigabytes` the peak grew by 182 to 187 MiB, and in the control by at most 1, against a bound of 100.
 `new-disk-inherits-worn` and `returned-node-fills-root-beneath-its-disk` wait for states. Each ran in at most 7 seconds, and its shortest limit is a minute.
 No storm begins at level 7 yet, and the earlier findings stand as above.
+
+## The later changes
+
+A model that wrote none of them read the changes from f7dfd6e1 to cd39da08, and ran nothing. The audit, the simulation's excuses and the scripts' runner are unchanged, and no test was deleted.
+
+| Weaker and unjustified | Remedy |
+|---|---|
+| The S3 gateway's unit test (b3a6239e) rightly demands `Denied` for a hidden lock. But its "no lock" had guarded against [a proxy's page failing every push](proxys-page-fails-every-push.md). That now rests on a branch in `push/locking.rs` for which no test was found: both tests of a hidden lock begin with a locked push | Push to a new bucket under `HidesLockBehindGateway`, and demand exit 0 and no `locked_until` |
+| `migrating.rs` always sets `names='*'`, so no import from borg succeeds with the guide's empty `names` | Set it only if the host's name has a dot |
+
+| Weaker but justified | Reason, and what is lost |
+|---|---|
+| `gc_frees_the_dead_part…` | 15% was never promised. The new bound is the manual's 20% and 500 kB, so 23.6% in all. More must be freed than before, and a unit test pins the 20% |
+| `whatever_is_asked_of_unequal_nodes…` | Two backups within ten rounds were never promised, and the manual lets them wait for room. But a stall of any cause may now last 40 rounds. It would be stricter to allow the extra rounds only while backups wait for room |
+| `datasets_are_saved…` expects exit 3 | The manual says so, and the contents are still compared. But it accepts any flaw of Ann's dataset. It should demand "has changed since", and exit 0 while that dataset is unchanged |
+| `lost_settings.rs` passes `--domain`, `--no-witness` and `--alone` | The command no longer guesses, and its refusals are tested. No node there is given a rack, so a domain taken from the name would still pass |
+| `a_restore_brings_no_token_back` writes 0.7.0's tokens before the first start | Later ones now count as copies, which it checks |
+
+| As strict, or stricter | Reason |
+|---|---|
+| `a_volume_that_cannot_have_a_snapshot…` | It demands the flaw and its cause, and then all that it did before under `read_live` |
+| The TPM's expected failure | It demands exit 3, and still fails once the bug is gone |
+| `guests_that_two_others_kept_waiting…` and the search of the audit record | Each demands more |
+| Four tests on FUSE, `jobs/turns.rs`, the databases' `saved=`, and the fixtures of pushes and images | No assertion changed |
+| `other-jobs-records-fill-memory`, `queued-job-loses-its-place` and `recovery-mixes-up-reused-numbers` | Their criteria stand, and a fix must pass as much or more |
+| `spot-check-costs-a-night` | It is back, and waits for the check's open file |
+
+Since cd39da08 a cluster is healthy only once its nodes have met, so tests that wait for health skip the time before that. That commit has no test of its own.
