@@ -414,7 +414,15 @@ impl<'a> OpenFile<'a> {
         if let Verdict::Grown { mtime } = verdict {
             entry.mtime = mtime;
         }
-        Ok((entry.with_link_digest(digest), miss.or(flaw)))
+        // A miss concerns the earlier snapshots, and must not hide what is wrong with this copy.
+        let flaw = match (miss, flaw) {
+            (Some(miss), Some(flaw)) => {
+                self.reader.report.flaw(&self.folder.path_of(&self.name), miss);
+                Some(flaw)
+            }
+            (miss, flaw) => miss.or(flaw),
+        };
+        Ok((entry.with_link_digest(digest), flaw))
     }
 
     fn judge(&self, outbox: &mut Outbox<'a>, parts: &[Part]) -> io::Result<(Content, Verdict)> {
