@@ -8,4 +8,4 @@
 
 **Cost.** If those alone fill the room, the rest are still only counted in a warning. Refusing to replace any file would block the restore of a busy host.
 
-**Test.** `torn_files_are_named_before_any_number_of_unreadable_ones`, in `crates/host/jobs/src/watcher.rs`.
+**Test.** `bad_copies_are_named_before_any_number_of_unreadable_ones`, in `crates/host/jobs/src/watcher.rs`.

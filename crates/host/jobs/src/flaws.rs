@@ -4,15 +4,24 @@ use std::{path::PathBuf, sync::LazyLock};
 
 use cairn_content::report::Flaw;
 
-pub fn is_torn(problem: &str) -> bool {
-    static TORN: LazyLock<String> = LazyLock::new(|| Flaw::ChangedWhileRead.to_string());
-    problem == *TORN
+/// Whether the file is in the snapshot, but its bytes are no use.
+pub fn is_bad_copy(problem: &str) -> bool {
+    static KINDS: LazyLock<[String; 3]> = LazyLock::new(|| {
+        [Flaw::ChangedWhileRead, Flaw::Placeholder, Flaw::LogLeftOut(PathBuf::new())]
+            .map(|kind| opening(&kind))
+    });
+    KINDS.iter().any(|kind| problem.starts_with(kind))
+}
+
+/// Its text up to the empty path that it names, if it names one.
+fn opening(kind: &Flaw) -> String {
+    kind.to_string().split("\"\"").next().unwrap_or_default().into()
 }
 
 /// Whether a spot check has found the earlier snapshots wrong, so that this one has read the file whole, and has it right.
 pub fn is_of_earlier_snapshots(problem: &str) -> bool {
     let kinds = [Flaw::ChangedUnseen, Flaw::BitmapMissedChange, Flaw::ChangeMissed(PathBuf::new())];
-    kinds.iter().any(|kind| problem.starts_with(kind.to_string().trim_end_matches("\"\"")))
+    kinds.iter().any(|kind| problem.starts_with(&opening(kind)))
 }
 
 #[test]

@@ -88,9 +88,9 @@ impl Watcher {
     }
 }
 
-/// A record names only its first flaws, and a restore must know a torn copy, or it would replace a sound file with it.
+/// A record names only its first flaws, and a restore must know a bad copy, or it would replace a sound file with it.
 fn goes_first(path: &Path, problem: &str) -> bool {
-    crate::flaws::is_torn(problem) || path == Path::new("/")
+    crate::flaws::is_bad_copy(problem) || path == Path::new("/")
 }
 
 impl Observer for Watcher {
@@ -104,20 +104,19 @@ impl Observer for Watcher {
     }
 
     fn flaw(&self, path: &Path, flaw: &Flaw) {
-        self.listener.hear(Notice::Flaw { path: path.into(), problem: flaw.to_string() });
+        let problem = flaw.to_string();
+        self.listener.hear(Notice::Flaw { path: path.into(), problem: problem.clone() });
         let mut flaws = self.flaws.lock();
         if flaws.len() >= MAX_LISTED_FLAWS
-            && matches!(flaw, Flaw::ChangedWhileRead)
+            && crate::flaws::is_bad_copy(&problem)
             && let Some(spared) = flaws.iter().rfind(|(path, problem)| !goes_first(path, problem))
         {
             let spared = spared.0.clone();
             flaws.remove(&spared);
         }
-        if flaws.len() < MAX_LISTED_FLAWS {
-            let problem = flaw.to_string();
-            if !(flaws.contains_key(path) && crate::flaws::is_of_earlier_snapshots(&problem)) {
-                flaws.insert(path.into(), problem);
-            }
+        let is_named = flaws.contains_key(path);
+        if flaws.len() < MAX_LISTED_FLAWS && !(is_named && crate::flaws::is_of_earlier_snapshots(&problem)) {
+            flaws.insert(path.into(), problem);
         }
     }
 
@@ -179,7 +178,7 @@ impl Observer for Watcher {
 }
 
 #[test]
-fn torn_files_are_named_before_any_number_of_unreadable_ones() {
+fn bad_copies_are_named_before_any_number_of_unreadable_ones() {
     struct Deaf;
     impl Listener for Deaf {
         fn hear(&self, _: Notice) {}
@@ -189,7 +188,9 @@ fn torn_files_are_named_before_any_number_of_unreadable_ones() {
     for number in 0..2 * MAX_LISTED_FLAWS {
         watcher.flaw(format!("/sessions/{number}").as_ref(), &rustix::io::Errno::ACCESS.into());
     }
-    watcher.flaw("/table".as_ref(), &Flaw::ChangedWhileRead);
+    let bad = [Flaw::ChangedWhileRead, Flaw::Placeholder, Flaw::LogLeftOut("/db-wal".into())];
+    bad.iter().enumerate().for_each(|(number, flaw)| watcher.flaw(format!("/table{number}").as_ref(), flaw));
     let paths = Vec::from_iter(watcher.first_flaws().into_iter().map(|flaw| flaw.path));
-    assert!(paths.len() == MAX_LISTED_FLAWS && paths[0] == b"/" && paths[1] == b"/table");
+    assert_eq!(paths.len(), MAX_LISTED_FLAWS);
+    assert_eq!(paths[..4], ["/", "/table0", "/table1", "/table2"].map(str::as_bytes));
 }
