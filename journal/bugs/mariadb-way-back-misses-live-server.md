@@ -8,4 +8,6 @@
 
 **Fix.** It looks for a server's process whose working folder is the data folder, or the unpacked copy. MariaDB enters that folder as it starts, before it opens a file there or listens.
 
+A later independent test showed that a container may be unable to see that process, so the two pings stay as well.
+
 **Test.** `the_way_back_refuses_a_live_server_at_any_socket`.
