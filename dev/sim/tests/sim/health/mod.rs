@@ -82,3 +82,19 @@ fn a_voter_whose_disk_hangs_is_not_called_healthy() {
         assert!(first(&cluster, ms(5000), Status::is_healthy).await.is_none());
     });
 }
+
+#[test]
+fn a_cluster_that_is_healthy_after_a_restart_bears_the_loss_of_a_node_without_doubt() {
+    each_seed(6, async |world| {
+        let cluster = TestCluster::start(&world, Blueprint::new(3)).await;
+        let nodes = [1, 2, 3].map(NodeId);
+        nodes.iter().for_each(|&node| cluster.machine(node).process.lose_power());
+        nodes.iter().for_each(|&node| cluster.restart(node));
+        first(&cluster, MINUTE, healthy_with(3)).await.expect("all are back");
+
+        outlive(&cluster, &[3]).await;
+        let is_down = |status: &Status| status.map.node(nodes[2]).is_some_and(|node| !node.up);
+        let status = first(&cluster, MINUTE, is_down).await.expect("the loss is noticed");
+        assert_eq!(status.may_know_more, Vec::<String>::new());
+    });
+}
