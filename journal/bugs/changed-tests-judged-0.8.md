@@ -79,6 +79,7 @@ The runner retries a script only within its first seven minutes. Two new tests o
 | The console | Its counts, "Show these hosts" and the Jobs page are checked with a failed and an incomplete backup. The search must show an event that came after the first page |
 | Tests that can't run | Four tests on FUSE say that they are skipped, and so does the TPM's |
 | `cut_at_every_write` | It has `level7-noted`, with 70 cuts |
+| `spot-check-costs-a-night` | It is back, and shows its bug again. It had needed a whole cycle of 28 days |
 | The three fixes without a test of their own | Each has one |
 
 Three scripts were left as they are, after runs on an overloaded machine. In `one-search-takes-gigabytes` the peak grew by 182 to 187 MiB, and in the control by at most 1, against a bound of 100.
