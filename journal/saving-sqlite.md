@@ -15,8 +15,6 @@ A log may grow meanwhile, so a database with steady writes and rare checkpoints 
 
 A database is a suspect if one of its files is opened with a ctime from during the pass, changes while it is open, or lies on a share, or if a listed log is gone at its turn. Every mix needs one of those: a file that was kept unread is as it was when the pass began.
 
-A suspect that has gone by then is [judged by what held when it was opened](bugs/short-lived-database-fails-backup.md).
-
 **What it costs.** A still database costs nothing on a local disk, and a few calls on a share. A busy one costs the look down to its folder, and a second reading of what has changed. It gets 25 attempts within a third of a second, or two if they read over 64 MiB.
 A large database with frequent checkpoints is flagged, as it was, and needs a snapshot of its volume.
 

@@ -9,10 +9,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::OsStr,
     io,
-    os::{
-        fd::{AsFd, BorrowedFd},
-        unix::ffi::OsStrExt,
-    },
+    os::{fd::AsFd, unix::ffi::OsStrExt},
     path::PathBuf,
     sync::Arc,
     thread,
@@ -26,7 +23,7 @@ use cairn_content::{
 };
 use cairn_format::{
     chunk::ChunkRef,
-    tree::{Entry, Kind, Stamp},
+    tree::{Entry, Kind},
 };
 use cairn_source::{
     inspect::{self, Status},
@@ -40,7 +37,6 @@ use rustix::fs::{CWD, OFlags};
 use super::{
     Walked,
     found::Found,
-    moment::Birth,
     names::{Hint, Page},
     old::OldListing,
     sight::{Seen, Sight, Site},
@@ -74,25 +70,12 @@ struct Noted {
 struct Database {
     /// The parts that changed while they were read, which hasn't been reported yet.
     torn: [bool; SUFFIXES.len()],
-    opened: Option<Opened>,
     outcome: Outcome,
-}
-
-/// What held when the main file was last opened. It is all there is to judge by once the database has gone.
-#[derive(Clone, Copy)]
-struct Opened {
-    stamp: Stamp,
-    /// It had no log, and held still while it was read.
-    is_whole: bool,
-    /// It was certainly made during this pass.
-    is_newborn: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Outcome {
-    /// No look has come to its folder, which may have gone.
     #[default]
-    Unreached,
     Apart,
     Together,
     /// It is no database, or isn't saved as one. Each file is judged by itself.
@@ -106,12 +89,6 @@ impl Databases {
         let noted = folders.entry(folder.path_hash).or_insert_with(new).databases.entry(database.into());
         let torn = &mut noted.or_default().torn;
         torn_part.into_iter().for_each(|part| torn[part] = true);
-    }
-
-    fn amend(&self, folder: &Folder, name: &[u8], change: impl FnOnce(&mut Database)) {
-        let mut folders = self.folders.lock();
-        let noted = folders.get_mut(&folder.path_hash).and_then(|it| it.databases.get_mut(name));
-        change(noted.expect("none is removed"));
     }
 
     /// A log goes once its content is in the main file, which may have been read before that.
@@ -146,21 +123,8 @@ impl Databases {
             all.extend(databases.into_iter().map(|(name, it)| (path.join(OsStr::from_bytes(&name)), it)));
         }
         let (mut tree, mut flawed) = (Finder::new(walked.root), BTreeSet::new());
-        for (path, Database { torn, opened, outcome }) in all {
-            let names = sqlite::names_of(path.as_os_str().as_bytes());
-            let is_unsaved = |log: &Vec<u8>| {
-                let found =
-                    Finder::new(walked.root).find(&|node| walked.node(node), OsStr::from_bytes(log).as_ref());
-                matches!(found, Some(None))
-            };
-            let is_whole =
-                || opened.is_some_and(|it| it.is_whole) && names[1..SHARED_MEMORY].iter().all(is_unsaved);
-            let outcome = match outcome {
-                _ if !has_looked => Outcome::Apart,
-                Outcome::Unreached if !torn[0] && is_whole() => Outcome::Together,
-                Outcome::Unreached => Outcome::Apart,
-                outcome => outcome,
-            };
+        for (path, Database { torn, outcome }) in all {
+            let outcome = if has_looked { outcome } else { Outcome::Apart };
             let is_saved = match tree.find(&|node| walked.node(node), &path) {
                 Some(Some(Kind::File(content))) => sqlite::has_whole_pages(content.size()),
                 found => found.is_none(),
@@ -168,7 +132,7 @@ impl Databases {
             if outcome == Outcome::Apart && is_saved && !report.may_be_flawed(&path) {
                 flawed.insert(path.as_os_str().as_bytes().to_vec());
             }
-            let parts = names.into_iter().zip(torn);
+            let parts = sqlite::names_of(path.as_os_str().as_bytes()).into_iter().zip(torn);
             flawed
                 .extend(parts.filter(|(_, is_torn)| *is_torn && outcome != Outcome::Together).map(|it| it.0));
         }
@@ -178,13 +142,6 @@ impl Databases {
 
 fn names_of_parts(databases: &BTreeMap<Vec<u8>, Database>) -> BTreeSet<Vec<u8>> {
     databases.keys().flat_map(|name| sqlite::names_of(name).into_iter().take(SHARED_MEMORY)).collect()
-}
-
-/// Whether the file, as it was with `status`, is all of the database. It is asked last, so that it shows a checkpoint which
-/// has just removed a log.
-fn is_whole_alone(directory: BorrowedFd, name: &[u8], status: &Status) -> bool {
-    !(1..SHARED_MEMORY).any(|part| sqlite::holds_data(directory, name, part))
-        && matches!(sqlite::status_of(directory, name), Ok(Some(now)) if now.is_unchanged_since(status))
 }
 
 /// What a name of a database leads to now.
@@ -220,24 +177,10 @@ impl<'a> Worker<'_, 'a> {
     /// Call it before a file is read, since an encrypted database is known only while it has a log.
     pub fn note_database_if_fresh(&self, found: &Found, status: &Status) {
         if (self.moves.may_have_moved(status.stamp.ctime) || found.folder.ground().has_foreign_clock())
-            && let Some((database, part @ ..SHARED_MEMORY)) = self.database_of(found)
+            && let Some((database, ..SHARED_MEMORY)) = self.database_of(found)
         {
             self.moves.databases.note(&found.folder, database, None);
-            if part == 0 {
-                let opened = self.as_opened(found, status);
-                self.moves.databases.amend(&found.folder, database, |it| it.opened = opened);
-            }
         }
-    }
-
-    fn as_opened(&self, Found { folder, name, .. }: &Found, status: &Status) -> Option<Opened> {
-        let descriptor = folder.descriptor().ok()?;
-        let directory = descriptor.as_fd();
-        // The name may have passed to a newer file since this one was opened.
-        let is_newborn = !folder.ground().has_foreign_clock()
-            && self.moves.pass_start.birth_of(directory, name) == Birth::After
-            && matches!(sqlite::status_of(directory, name), Ok(Some(now)) if now.identity() == status.identity());
-        Some(Opened { stamp: status.stamp, is_whole: is_whole_alone(directory, name, status), is_newborn })
     }
 
     /// For a file that changed once it was open. Returns whether it may be a database's, whose flaw can wait.
@@ -246,8 +189,6 @@ impl<'a> Worker<'_, 'a> {
         // The other looks leave it alone, like any flawed file.
         let is_torn = is_torn && self.moves.note_flaw(&found.folder, &found.name);
         self.moves.databases.note(&found.folder, database, is_torn.then_some(part));
-        let doubt = |it: &mut Database| it.opened.iter_mut().for_each(|opened| opened.is_whole &= part > 0);
-        self.moves.databases.amend(&found.folder, database, doubt);
         true
     }
 
@@ -256,11 +197,19 @@ impl<'a> Worker<'_, 'a> {
         if site.standing.is_wanted || !seen.standing.is_named() || !sqlite::may_be_database(&seen.status) {
             return;
         }
+        // A log that has gone since the file was seen has first been moved into that.
+        let has_changed = || {
+            let now = Status::fresh_at(site.directory, name, false);
+            now.is_ok_and(|now| (now.stamp, now.size) != (seen.status.stamp, seen.status.size))
+                && sqlite::holds_data(site.directory, name, 0)
+        };
         if seen.standing.follows_symlink {
             if let Some(log) = self.log_out_of_reach(site, name, seen) {
                 self.flaw(site.folder, name, Flaw::LogLeftOut(log));
             }
-        } else if !is_whole_alone(site.directory, name, &seen.status) {
+        } else if (1..SHARED_MEMORY).any(|part| sqlite::holds_data(site.directory, name, part))
+            || has_changed()
+        {
             self.moves.databases.note(site.folder, name, None);
         }
     }
@@ -305,7 +254,9 @@ impl<'a> Worker<'_, 'a> {
             let names = sqlite::names_of(&name);
             let parts = std::array::from_fn(|part| saved.get(&names[part]).cloned());
             let outcome = self.settle(site, &names, database, parts);
-            self.moves.databases.amend(site.folder, &name, |it| it.outcome = outcome);
+            let mut folders = self.moves.databases.folders.lock();
+            let noted = folders.get_mut(&site.folder.path_hash).and_then(|it| it.databases.get_mut(&name));
+            noted.expect("none is removed").outcome = outcome;
         }
     }
 
@@ -329,7 +280,7 @@ impl<'a> Worker<'_, 'a> {
             return Outcome::Plain;
         }
         match &now[0] {
-            Now::Absent => return self.settle_gone(site.folder, names, database, saved),
+            Now::Absent => return Outcome::Apart,
             Now::File(main)
                 if sqlite::may_be_database(&main.status)
                     || sqlite::is_database(site.directory, &names[0]) => {}
@@ -366,30 +317,6 @@ impl<'a> Worker<'_, 'a> {
             thread::sleep(Duration::from_millis(attempt));
         }
         Outcome::Apart
-    }
-
-    /// A copy that is whole by itself stays. A doubtful one is left out if the database is younger than the pass. An older
-    /// one may only have been renamed, so it stays and is named.
-    fn settle_gone(
-        &self,
-        folder: &Arc<Folder>,
-        names: &[Vec<u8>],
-        database: Database,
-        saved: Parts,
-    ) -> Outcome {
-        let Some((opened, main)) = database.opened.zip(saved[0].clone()) else { return Outcome::Apart };
-        let stamp = self.moves.saved(folder, main).stamp;
-        let parts_kept = if opened.is_whole && !database.torn[0] && stamp == Some(opened.stamp) {
-            1
-        } else if opened.is_newborn && stamp.is_none_or(|stamp| stamp.inode == opened.stamp.inode) {
-            0
-        } else {
-            return Outcome::Apart;
-        };
-        for (name, old) in names.iter().zip(saved).skip(parts_kept) {
-            self.replace_part(folder, name, old, None);
-        }
-        Outcome::Together
     }
 
     fn look_at(&self, site: &Site<'_, 'a>, names: &[Vec<u8>], part: usize) -> Now<'a> {
