@@ -8,3 +8,6 @@ Health didn't ask for it, so a healthy cluster could lose one node and have its 
 **Fix.** A cluster is healthy only once no node reports an unmet member.
 
 **Test.** `a_cluster_that_is_healthy_after_a_restart_bears_the_loss_of_a_node_without_doubt`, in the simulation.
+
+**A test that changed.** Simulated clusters now begin their work a little later. `returning_voters_bring_back_the_quota_and_revocation…` had counted on the followers being stopped before they noted a revocation.
+It now stops them before the revocation is made. Its seed and its assertions are unchanged.

@@ -105,13 +105,15 @@ fn returning_voters_bring_back_the_quota_and_revocation_of_a_host_that_was_recal
         let desk =
             cairn_ledger::OperatorSpec { nonce: 1, name: "desk".into(), role, folder: None, valid_for: None };
         let quota = Command::SetQuota { host: "web".into(), bytes: Some(1 << 30) };
-        for command in [quota, Command::AddOperator(desk), Command::RevokeHost("stolen".into())] {
-            submit(&cluster, command).await;
-        }
         let voters = cluster.admin.ledger.ask(GetStatus).await.unwrap().voters;
         let voters = Vec::from_iter(voters.iter().map(|voter| voter.0));
         let followers = Vec::from_iter((1..=7).filter(|node| !voters.contains(node)));
-        stop(&cluster, &[1, 2, 3, 4, 5, 6, 7]);
+        // They must have no note of what follows.
+        stop(&cluster, &followers);
+        for command in [quota, Command::AddOperator(desk), Command::RevokeHost("stolen".into())] {
+            submit(&cluster, command).await;
+        }
+        stop(&cluster, &voters);
         start(&cluster, &followers).await;
         // With so many nodes away it lists the records that it finds, and can't end.
         let _ = cluster.recover(false).await;
