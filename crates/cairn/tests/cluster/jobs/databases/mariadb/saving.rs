@@ -229,7 +229,7 @@ fn a_damaged_table_leaves_the_others_saved() {
         server.stop()?;
         machine.sh("printf garbage | dd of=/var/lib/mysql/blog/t.ibd bs=1 seek=50000 conv=notrunc")?;
         let _server = start(machine)?;
-        expect_a_backup(machine.job().output()?, &["corrupted"])
+        expect_a_backup(machine.job().output()?, &["corrupted", "page corruption detected"])
     });
 }
 
