@@ -1,13 +1,17 @@
 """What every script needs: its scratch folder, processes, waiting and the verdict."""
 
+import glob
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
 W = os.getcwd()
@@ -93,6 +97,27 @@ def wait_for(what: str, look: Callable[[], T | None], limit: float = 60) -> T:
     found = until(look, limit, 0.02)
     assert found, f"waited in vain for {what}"
     return found
+
+
+def of_threads(pid: int, name: str) -> list[str]:
+    """That file of /proc for each of the process's threads."""
+    texts = []
+    for path in glob.glob(f"/proc/{pid}/task/*/{name}"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            texts.append(Path(path).read_text())
+    return texts
+
+
+def children(pid: int) -> list[int]:
+    return [int(child) for text in of_threads(pid, "children") for child in text.split()]
+
+
+def freeze(pid: int) -> None:
+    """Stops a process and all below it. A signal takes effect only when each thread gets a core, so this waits for that."""
+    os.kill(pid, signal.SIGSTOP)
+    wait_for("a process to stop", lambda: all(stat.rpartition(") ")[2][0] in "TZ" for stat in of_threads(pid, "stat")))
+    for child in children(pid):
+        freeze(child)
 
 
 def put(path: str, data: bytes | bytearray) -> None:
