@@ -42,6 +42,11 @@ impl<'a> Fleet<'a> {
         Ok(Self { shape, machines, floor })
     }
 
+    /// For later backups and restores. The services that follow volumes go on as they are.
+    pub fn use_program(&mut self, program: &Path) {
+        self.machines.iter_mut().for_each(|machine| machine.host.binary = program.into());
+    }
+
     /// Makes the changes that this hour's backups will find.
     pub fn advance(&mut self, hour: &Hour, ideal: &Ideal) -> Result<()> {
         let due = Vec::from_iter(self.machines.iter_mut().filter(|it| it.is_due(hour)).map(Mutex::new));

@@ -17,9 +17,6 @@ pub struct Args {
     /// The admin's credential
     #[arg(long)]
     config: PathBuf,
-    /// The program to measure [default: the one beside this]
-    #[arg(long)]
-    cairn: Option<PathBuf>,
     /// The fleet's parts and the nodes together
     #[arg(long)]
     parts: usize,
@@ -34,7 +31,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let (scratch, program) = (tempfile::tempdir()?, args.cairn.clone().map_or_else(crate::cairn_binary, Ok)?);
+    let (scratch, program) = (tempfile::tempdir()?, args.schedule.program(0)?);
     let admin = Client::new(&program, &args.config, scratch.path());
     let mut parts = Parts::accept(&args.schedule.meet_at, args.parts)?;
     for (hour, occasion) in args.schedule.hours() {
@@ -47,7 +44,8 @@ pub fn run(args: &Args) -> Result<()> {
         parts.gather::<()>()?;
         let notice = if occasion == Occasion::Fault { *args.notice } else { Default::default() };
         let start = (SystemTime::UNIX_EPOCH.elapsed()? + notice).as_secs_f64();
-        println!("\n## Hour {} ({occasion:?}) begins at {start:.1}\n", hour.number);
+        let program = args.schedule.program(hour.number)?;
+        println!("\n## Hour {} ({occasion:?}, {}) begins at {start:.1}\n", hour.number, program.display());
         sleep(notice);
         parts.release()?;
         let runs = Vec::from_iter(parts.gather::<Vec<Run>>()?.into_iter().flatten());

@@ -6,8 +6,9 @@ mod meeting;
 mod node;
 mod part;
 
-use anyhow::Result;
+use std::path::PathBuf;
 
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{calendar::Hour, report::Restores, table::NodeWork};
@@ -63,9 +64,18 @@ struct Schedule {
     /// Where the conductor listens
     #[arg(long, value_name = "ADDRESS")]
     meet_at: String,
+    /// The programs to measure, which take turns by the window. They must share a format level [default: the one beside this]
+    #[arg(long, value_delimiter = ',')]
+    cairn: Vec<PathBuf>,
 }
 
 impl Schedule {
+    /// The first also makes the first backups.
+    fn program(&self, hour: u64) -> Result<PathBuf> {
+        let turn = hour.saturating_sub(1) as usize;
+        self.cairn.iter().cycle().nth(turn).cloned().map_or_else(crate::cairn_binary, Ok)
+    }
+
     fn hours(&self) -> impl Iterator<Item = (Hour, Occasion)> {
         (1..).zip(&self.windows).map(|(number, &occasion)| (self.hour(number, occasion), occasion))
     }

@@ -21,9 +21,6 @@ use crate::hours::{report::Run, running::join, states::peak_bytes, store::empty,
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The program to measure [default: the one beside this]
-    #[arg(long)]
-    cairn: Option<PathBuf>,
     #[command(flatten)]
     schedule: Schedule,
     /// The node's folder. Its settings must name no disks
@@ -57,21 +54,26 @@ pub fn run(args: &Args) -> Result<()> {
     let (settings, folders) = (args.dir.join("node.toml"), Vec::from_iter(disks.iter().map(|it| &it.folder)));
     fs::write(&settings, format!("disks = {folders:?}\n{}", fs::read_to_string(&settings)?))?;
     let mut clock = Clock::new(true)?;
-    let mut command = Command::new("sh");
-    command.args(["-c", r#"exec "$0" node --dir "$1" 2>>"$1/node.log""#]);
-    command
-        .arg(args.cairn.clone().map_or_else(crate::cairn_binary, Ok)?)
-        .arg(&args.dir)
-        .envs(clock.variables());
-    let mut node = Process::start(&mut command)?;
+    let variables = clock.variables();
+    let start = |hour: u64| {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"exec "$0" node --dir "$1" 2>>"$1/node.log""#]);
+        Process::start(command.arg(args.schedule.program(hour)?).arg(&args.dir).envs(variables.clone()))
+    };
+    let mut node = start(0)?;
     let mut link = Link::to_conductor(&args.schedule.meet_at)?;
-    for (_, occasion) in args.schedule.hours() {
+    for (hour, occasion) in args.schedule.hours() {
+        if args.schedule.program(hour.number)? != args.schedule.program(hour.number - 1)? {
+            node.signal(Signal::TERM);
+            node.wait()?;
+            node = start(hour.number)?;
+        }
         link.meet(&())?;
         clock.advance(1)?;
         if args.ailing && occasion == Occasion::Rebuild {
             drop(node);
             empty(&disks[0].folder)?;
-            node = Process::start(&mut command)?;
+            node = start(hour.number)?;
         }
         // It fails if the node removes a file meanwhile.
         parallel::map(&disks, cores(), |disk| wait_for("a cold disk", || Ok(disk.evict_files().ok())))?;

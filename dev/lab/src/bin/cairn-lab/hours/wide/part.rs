@@ -15,9 +15,6 @@ pub struct Args {
     /// The admin's credential
     #[arg(long)]
     config: PathBuf,
-    /// The program to measure [default: the one beside this]
-    #[arg(long)]
-    cairn: Option<PathBuf>,
     #[arg(long, value_parser = crate::index::parse_part, value_name = "I/OF")]
     part: (u64, u64),
     #[command(flatten)]
@@ -34,7 +31,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let files = fleet_folder(&args.fleet_dir)?;
-    let program = args.cairn.clone().map_or_else(crate::cairn_binary, Ok)?;
+    let program = args.schedule.program(0)?;
     let admin = Client::new(&program, &args.config, files.path());
     admin.wait_for_status("the cluster", |_| true)?;
     let mut fleet = Fleet::new(&args.shape, &admin, files.path(), args.part)?;
@@ -43,6 +40,7 @@ pub fn run(args: &Args) -> Result<()> {
     fleet.advance(&first, &Default::default()).and_then(|()| fleet.back_up(&first))?;
     let mut link = Link::to_conductor(&args.schedule.meet_at)?;
     args.schedule.hours().try_for_each(|(hour, _)| {
+        fleet.use_program(&args.schedule.program(hour.number)?);
         play(&mut fleet, &hour, args.restores, &mut link).with_context(|| format!("in hour {}", hour.number))
     })
 }
