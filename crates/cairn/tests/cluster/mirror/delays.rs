@@ -1,6 +1,6 @@
 //! A mirror has one delay, and drops no snapshot that nobody has agreed to lose.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use anyhow::Result;
 use cairn_lab::harness::{ClusterSpec, Process};
@@ -104,17 +104,64 @@ fn a_shorter_delay_needs_consent_for_what_goes_once_the_lock_has_passed() -> Res
     Ok(())
 }
 
+fn exchange(mounted: &Path, away: &Path) -> std::io::Result<()> {
+    let in_hand = away.with_file_name("in hand");
+    fs::rename(mounted, &in_hand)?;
+    fs::rename(away, mounted)?;
+    fs::rename(in_hand, away)
+}
+
+#[test]
+fn a_push_to_a_swapped_disk_keeps_a_delay_that_is_set_meanwhile_though_the_other_disk_has_it() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url), hooks) = (cluster.admin(), in_folder(&cluster), cluster.hooks());
+    admin.wait_upgraded()?;
+    let swap = || exchange(&folder, &cluster.path("away"));
+    fs::create_dir(cluster.path("away"))?;
+    let id = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
+    push(admin, &url, &["--delay", "0s"])?;
+    admin.run(&["forget", &id])?.ok()?;
+    swap()?;
+    // The other disk has had more pushes, which the second attempt mustn't expect of this one.
+    push(admin, &url, &["--anew", "--delay", "7years"])?;
+    push(admin, &url, &[])?;
+    swap()?;
+    hooks.arm("mirror.sent")?;
+    let pushing = Process::start(&mut admin.command(&["mirror", "push", &url]))?;
+    hooks.reached("mirror.sent")?;
+    admin.json(&["mirror", "schedule", &url, "--delay", "7years"])?;
+    hooks.release("mirror.sent")?;
+    pushing.wait()?.ok()?;
+    assert_eq!(listed(admin, &url)?, [id]);
+    Ok(())
+}
+
+#[test]
+fn a_push_to_a_swapped_disk_records_its_delay_before_it_can_fail() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let (admin, (folder, url), hooks) = (cluster.admin(), in_folder(&cluster), cluster.hooks());
+    admin.wait_upgraded()?;
+    fs::create_dir(cluster.path("away"))?;
+    for delay in ["0s", "1h"] {
+        push(admin, &url, &["--anew", "--delay", delay])?;
+        exchange(&folder, &cluster.path("away"))?;
+    }
+    hooks.arm("mirror.marked")?;
+    let pushing = Process::start(&mut admin.command(&["mirror", "push", &url, "--delay", "7years"]))?;
+    hooks.reached("mirror.marked")?;
+    let policy = admin.json(&["policy"])?;
+    assert_eq!([0, 1].map(|place| policy["mirror_delays"][place]["delay"].clone()), ["7years", "1h"]);
+    hooks.release("mirror.marked")?;
+    pushing.wait()?.ok().map(drop)
+}
+
 #[test]
 fn disks_that_take_turns_at_one_address_keep_their_own_delays() -> Result<()> {
     let cluster = crate::start(ClusterSpec::nodes(1))?;
     let (admin, (folder, url)) = (cluster.admin(), in_folder(&cluster));
     admin.wait_upgraded()?;
     let id = cluster.host("web")?.snapshot(&source(&cluster, 1, 1)?)?;
-    let swap = || {
-        fs::rename(&folder, cluster.path("in hand"))?;
-        fs::rename(cluster.path("away"), &folder)?;
-        fs::rename(cluster.path("in hand"), cluster.path("away"))
-    };
+    let swap = || exchange(&folder, &cluster.path("away"));
     // First that of the disk which is in place.
     let delays = || {
         let policy = admin.json(&["policy"])?;

@@ -314,8 +314,15 @@ impl Ledger {
     pub(super) fn know_mirror(&mut self, name: String, known: Option<KnownMirror>) {
         if let Some(known) = known {
             let keeps_delay = self.level() >= Level::EIGHTH;
+            let is_scheduled = self.mirroring.schedule_of(&name).is_some();
             let own = self.known_mirrors.mirror_mut(&name);
-            *own = KnownMirror { delay: own.delay.filter(|_| keeps_delay).or(known.delay), ..known };
+            // Another mirror that takes the address brings its delay along. A schedule is for whichever is there.
+            let delay = match known.manifest > 0 && own.id.is_some() && own.id != known.id {
+                _ if !keeps_delay => known.delay,
+                true => known.delay.max(own.delay.filter(|_| is_scheduled)),
+                false => own.delay.or(known.delay),
+            };
+            *own = KnownMirror { delay, ..known };
             return;
         }
         self.known_mirrors.by_address.remove(&name);

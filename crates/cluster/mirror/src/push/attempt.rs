@@ -113,7 +113,7 @@ impl Attempt<'_> {
             site.newest().await?.unwrap_or(Manifest { delay: DEFAULT_DELAY, ..Manifest::default() });
         self.enter(Phase::Surveying);
         let owner = Owner::of(site, &old, replica, self.founding).await?;
-        let id = identity::read(site, &options.name(), &self.ledger()?).await?;
+        let mut id = identity::read(site, &options.name(), &self.ledger()?).await?;
         self.check_may_follow(&old, owner, id, &self.ledger()?)?;
         if owner == Owner::Relative {
             // A rehearsal may have tried out a purge.
@@ -157,6 +157,10 @@ impl Attempt<'_> {
             old_packs.iter_mut().flat_map(|row| &mut row.unneeded).for_each(redate);
             ledger.age()
         };
+        // A new mirror has nothing to drop, and a full one may have no room for an id.
+        if self.is_swapped(id) && old.number > 0 && (id.is_some() || aim != Aim::MakeRoom) {
+            id = Some(self.take_address(id).await?);
+        }
         let delay = self.settle_delay(&old, id, &old_snapshots, now).await?;
         let (clock, listing, is_recovering, copying_since) = {
             let ledger = self.ledger()?;
@@ -336,7 +340,8 @@ impl Attempt<'_> {
         }
         if aim != Aim::MakeRoom {
             let is_swapped = self.is_swapped(id);
-            identity::record(site, &url, id, &cluster.ledger, replica).await?;
+            let own = identity::known_elsewhere(&replica.read(), &url, id);
+            identity::record(site, &url, id, own, &cluster.ledger, replica).await?;
             if is_swapped {
                 self.record_delay(delay, true).await?;
             }
@@ -487,8 +492,10 @@ impl Attempt<'_> {
         ledger.check_fill_is_checked()?;
         ledger.check_not_halted()?;
         owner.refusal(address, self.options.take_over).map_or(Ok(()), Err)?;
-        // Another mirror may have had the address since this one's last push.
-        let own = id.map(|id| ledger.known_mirror(&identity::displaced(&self.options.name(), id)).manifest);
+        // Another mirror may have had the address since this one's last push, or until an earlier attempt.
+        let name = self.options.name();
+        let known = [ledger.known_mirror(&name), identity::known_elsewhere(ledger, &name, id)];
+        let own = known.iter().filter(|it| id.is_some() && it.id == id).map(|it| it.manifest).max();
         ensure!(
             old.number >= own.filter(|&it| it > 0 && !self.options.anew).unwrap_or(self.least_manifest),
             Invalid,

@@ -35,7 +35,26 @@ impl Attempt<'_> {
         ledger.level() >= Level::EIGHTH && seen.is_some() && ledger.mirror_delay(&self.options.name()) > seen
     }
 
-    /// Returns this push's delay. The ledger then has it, unless the mirror was swapped. The dates of the `rows` must be as of `now`.
+    /// Has the ledger know a swapped mirror by its address, before anything is decided by its delay. A command that sets the
+    /// address's delay during the push then sets this mirror's. Returns its id.
+    pub(super) async fn take_address(&self, found: Option<u64>) -> Result<u64> {
+        let (ledger, name) = (self.ledger()?, self.options.name());
+        let (of_address, is_lengthened) = (ledger.mirror_delay(&name), self.is_lengthened(&ledger));
+        let mut own = identity::known_elsewhere(&ledger, &name, found);
+        // Also if this push fails, the next must take an empty folder for one that isn't mounted.
+        own.manifest = own.manifest.max(1);
+        if is_lengthened || ledger.mirroring().schedule_of(&name).is_some() {
+            own.delay = own.delay.max(of_address);
+        }
+        let id = identity::record(self.site, &name, found, own, &self.cluster.ledger, self.replica).await?;
+        if !is_lengthened {
+            self.progress.send_modify(|progress| progress.delay_seen = Some(own.delay.unwrap_or_default()));
+        }
+        Ok(id)
+    }
+
+    /// Returns this push's delay. The ledger then has it, unless the mirror is yet to take the address, whose delay it then
+    /// starts with. The dates of the `rows` must be as of `now`.
     pub(super) async fn settle_delay(
         &self,
         old: &Manifest,
@@ -46,13 +65,7 @@ impl Attempt<'_> {
         let (ledger, name) = (self.ledger()?, self.options.name());
         let (is_swapped, is_lengthened) = (self.is_swapped(found), self.is_lengthened(&ledger));
         let of_address = ledger.mirror_delay(&name);
-        // A schedule is for whichever mirror is at its address.
-        let inherits = old.number == 0 || is_lengthened || ledger.mirroring().schedule_of(&name).is_some();
-        let displaced = found.filter(|_| is_swapped).map(|id| identity::displaced(&name, id));
-        let recorded = of_address
-            .filter(|_| !is_swapped || inherits)
-            .max(displaced.and_then(|own| ledger.mirror_delay(&own)));
-        let present = recorded.max((old.number > 0).then_some(old.delay)).unwrap_or(DEFAULT_DELAY);
+        let present = of_address.max((old.number > 0).then_some(old.delay)).unwrap_or(DEFAULT_DELAY);
         let least = of_address.filter(|_| is_lengthened).unwrap_or_default();
         let delay = self.options.delay.unwrap_or(present).max(least);
         if delay < present && !self.options.may_drop {

@@ -43,24 +43,31 @@ pub async fn read(site: &Site, name: &str, ledger: &Ledger) -> Result<Option<u64
     Ok(listed.filter_map(|name| if let Name::Id(id) = name { Some(id) } else { None }).min())
 }
 
-/// Has the ledger know the mirror that is there, whose id was `found`, by `name`.
+/// What the ledger knows of the mirror whose id was `found`, while another has its address.
+pub fn known_elsewhere(ledger: &Ledger, name: &str, found: Option<u64>) -> KnownMirror {
+    found.map(|id| ledger.known_mirror(&displaced(name, id))).unwrap_or_default()
+}
+
+/// Has the ledger know the mirror that is there, whose id was `found`, by `name`. If it doesn't yet, `own` is what it is to
+/// know. Returns the mirror's id.
 pub async fn record(
     site: &Site,
     name: &str,
     found: Option<u64>,
+    own: KnownMirror,
     client: &LedgerClient,
     replica: &Replica,
-) -> Result<()> {
+) -> Result<u64> {
     let known = replica.read().known_mirror(name);
-    if found.is_some() && found == known.id {
-        return Ok(());
+    if let Some(id) = found.filter(|_| found == known.id) {
+        return Ok(id);
     }
     let id = found.unwrap_or_else(|| site.env.random());
     if found.is_none() {
         site.create(Name::Id(id), Vec::new()).await?;
     }
     let former_name = displaced(name, id);
-    let own = KnownMirror { id: Some(id), ..replica.read().known_mirror(&former_name) };
+    let own = KnownMirror { id: Some(id), ..own };
     // In this order an interruption leaves no mirror unknown.
     let steps = match known.id {
         Some(other) => {
@@ -73,7 +80,7 @@ pub async fn record(
         client.submit(Command::KnowMirror { name, known }).await?;
     }
     replica.reach(client.position()).await;
-    Ok(())
+    Ok(id)
 }
 
 impl Pusher {
