@@ -11,6 +11,6 @@
 | `added-disk-breaks-restored-definition` | libvirt refused the restored definition | It derives a drive's missing address from its name, even if that one is taken | A drive keeps its address unless a live device has it |
 | `installed-guest-exits-3-every-night` | An installer's deleted kernel was a flaw | The files to boot came from the live definition | They and their command line come from the next one |
 
-**Cost.** A successor that is detached unused is no loss either, unless it was much fuller than the disk that stays.
+**Cost.** A successor that was detached unused was no loss either, [until its image was recorded](deleted-next-disk-is-no-loss.md).
 
 **Tests.** Those in `crates/cairn/tests/vm/next_start.rs`.

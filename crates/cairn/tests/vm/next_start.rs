@@ -29,6 +29,35 @@ fn a_disk_that_replaces_another_is_skipped_like_it_and_is_no_loss_once_it_has() 
 }
 
 #[test]
+fn a_disk_that_was_to_replace_another_is_a_loss_if_it_goes_unused() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    let rig = &libvirt.rig;
+    libvirt.define("g", &["vda.qcow2"])?;
+    rig.sh("virsh start g; virsh dumpxml --inactive g >before.xml; virsh detach-disk g vda --config")?;
+    attach(&libvirt, "new.qcow2", "vda", "")?;
+    rig.back_up("g", &[])?;
+    rig.sh("virsh define before.xml; rm new.qcow2")?;
+    let said = Process::run(&mut rig.command("backup", "g", &[]))?.stderr;
+    assert!(said.contains("vda-next.raw"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_stopped_guest_is_saved_without_an_optional_disk_that_is_absent() -> Result<()> {
+    let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
+    libvirt.define("g", &["vda.qcow2", "vdb.qcow2"])?;
+    libvirt.edit("s|vdb.qcow2'|& startupPolicy='optional'|")?;
+    libvirt.rig.sh("mv vdb.qcow2 away")?;
+    libvirt.rig.save("g", &["vda.qcow2"])?;
+    libvirt.rig.sh("mv away vdb.qcow2")?;
+    libvirt.rig.save("g", &["vda.qcow2", "vdb.qcow2"])?;
+    libvirt.rig.sh("rm vdb.qcow2")?;
+    let said = Process::run(&mut libvirt.rig.command("backup", "g", &[]))?.stderr;
+    assert!(said.contains("vdb.raw"), "a disk that has gone is a loss: {said}");
+    Ok(())
+}
+
+#[test]
 fn a_new_disk_that_is_written_during_the_backup_is_a_flaw_and_is_then_read_again() -> Result<()> {
     let Some(libvirt) = Libvirt::start()? else { return Ok(()) };
     let rig = &libvirt.rig;

@@ -47,7 +47,7 @@ pub use self::{
     guest::{Address, Guest, Hypervisor},
     keeper::{Export, Keeper, Moment, Order, drop_bitmaps, remove_leftovers, serve},
     libvirt::has_saved_memory,
-    origin::Saved,
+    origin::{Saved, image_in},
     scratch::default_scratch,
     stores::Unreadable,
     tpm::{Offered, offer as offer_tpm},

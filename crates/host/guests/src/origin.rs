@@ -48,12 +48,15 @@ pub struct Origin {
     written: Option<Duration>,
     #[serde(default)]
     is_stopped: bool,
+    /// A digest of its image's path. The notes of 0.7.0 have none.
+    #[serde(default)]
+    image: Option<String>,
 }
 
 impl Origin {
     pub fn of(node: &Node, order: &Order, qemu: &Qemu) -> Self {
         let (path, member) = (node.image.path(), order.member.clone());
-        let found = qemu.find(&path);
+        let (found, image) = (qemu.find(&path), Some(digest(&path.as_os_str())));
         let file = found.as_ref().and_then(|it| it.metadata().ok()).filter(|it| it.is_file());
         let place = match order.guest.address {
             Address::Libvirt { .. } => Some(digest(&member)),
@@ -64,7 +67,7 @@ impl Origin {
             }
         };
         let written = file.and_then(|it| it.modified().ok()?.duration_since(UNIX_EPOCH).ok());
-        Self { guest: order.guest.name.clone(), member, place, written, is_stopped: qemu.is_daemon }
+        Self { guest: order.guest.name.clone(), member, place, written, is_stopped: qemu.is_daemon, image }
     }
 }
 
@@ -81,9 +84,17 @@ pub fn site(order: &Order, own: &Origins) -> String {
 /// By the names of the disks' files in a snapshot.
 pub type Origins = BTreeMap<String, Origin>;
 
+fn origin_in(note: &str) -> Option<Origin> {
+    serde_json::from_str::<Note>(note).ok()?.origin
+}
+
 fn noted(notes: &BTreeMap<String, String>) -> Origins {
-    let origin = |note| serde_json::from_str::<Note>(note).ok()?.origin;
-    notes.iter().filter_map(|(name, note)| Some((name.clone(), origin(note)?))).collect()
+    notes.iter().filter_map(|(name, note)| Some((name.clone(), origin_in(note)?))).collect()
+}
+
+/// What tells the image that the disk with this note was read from.
+pub fn image_in(note: &str) -> Option<String> {
+    origin_in(note)?.image
 }
 
 /// Those of the parent, and of the snapshots beside it. A forced backup has no notes, and heeds none.

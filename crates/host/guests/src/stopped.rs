@@ -5,14 +5,21 @@
 use cairn_core::{Result, ensure};
 
 use crate::{
-    Moment, Order, beside::Beside, keeper::Backup, libvirt::Domain, origin, resting::Resting,
+    Moment, Order,
+    beside::Beside,
+    keeper::Backup,
+    libvirt::Domain,
+    origin,
+    resting::{Resting, is_missing},
     scratch::Scratch,
 };
 
 pub fn keep(domain: &Domain, order: &Order, scratch: &Scratch, backup: &mut Backup) -> Result<()> {
     let mut resting = Resting::new(order, scratch);
     for defined in domain.definition.disks.iter().filter(|disk| !order.skipped_disks.contains(&disk.target)) {
-        resting.add(domain, defined)?;
+        if !(defined.is_optional && is_missing(domain, defined)) {
+            resting.add(domain, defined)?;
+        }
     }
     ensure!(!resting.exports.is_empty(), Invalid, "the guest has no disk");
     origin::check_is_same_guest(order, &resting.origins)?;

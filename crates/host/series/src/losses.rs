@@ -202,11 +202,9 @@ impl<'a> Judge<'a> {
         (has_left && (is_target || has.bytes > 0)).then_some((place, has))
     }
 
-    /// Whether a guest's `DISK-next.raw` is gone because the guest has started again, and `DISK.raw` now has its data.
+    /// Whether a guest's `DISK-next.raw` is gone because its image, with its data, is now saved as another disk.
     fn has_become_its_disk(&self, path: &Path, had: Totals) -> bool {
-        let disk = path.to_str().and_then(|path| path.strip_suffix("-next.raw"));
-        let Some(disk) = disk.filter(|_| self.survey.folder_of_disks.is_some()) else { return false };
-        let has = self.own.get(Path::new(&format!("{disk}.raw"))).map(|own| own[1]);
+        let has = self.survey.next_disks.get(path).and_then(|disk| self.own.get(&**disk)).map(|own| own[1]);
         !self.is_there(path) && has.is_some_and(|has| has.files > 0 && !self.survey.has_fallen(has, had))
     }
 

@@ -14,6 +14,7 @@ use cairn_core::{SnapshotId, Timestamp};
 use cairn_format::{
     chunk::ChunkRef,
     series::{Loss, Part, Totals},
+    snapshot::SavedDisk,
     surroundings::Link,
     tree::Kind,
 };
@@ -65,6 +66,8 @@ pub struct Survey {
     pub(super) layout: Layout,
     pub(super) is_stream: bool,
     pub(super) folder_of_disks: Option<PathBuf>,
+    /// Each `DISK-next.raw` of the parent whose image the guest now has as another disk, with that disk.
+    pub(super) next_disks: BTreeMap<PathBuf, PathBuf>,
     /// Where the files of the named paths are saved.
     pub(super) named: BTreeSet<PathBuf>,
     /// Where those of a named path were saved last time, if that was elsewhere, and where they are now.
@@ -206,6 +209,22 @@ impl Survey {
         );
         // A disk is no command's output, and may well halve when it is trimmed.
         (self.parts, self.is_stream, self.folder_of_disks) = (parts, false, Some(folder.into()));
+    }
+
+    /// Finds which of tonight's `disks` the parent had saved for the guest's next start. `image_in` tells a note's image.
+    pub fn follow_next_disks(
+        &mut self,
+        folder: &Path,
+        disks: &[SavedDisk],
+        image_in: impl Fn(&str) -> Option<String>,
+    ) {
+        let earlier = self.before.iter().flat_map(|before| &before.private.disks);
+        let successors = earlier.filter(|disk| disk.name.ends_with("-next.raw")).filter_map(|next| {
+            let image = image_in(&next.note)?;
+            let disk = disks.iter().find(|disk| image_in(&disk.note).as_ref() == Some(&image))?;
+            Some((folder.join(&next.name), folder.join(&disk.name)))
+        });
+        self.next_disks = successors.collect();
     }
 
     /// Whether it needs no count of what the parent has at `path`.

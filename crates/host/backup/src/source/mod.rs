@@ -166,6 +166,7 @@ impl Source {
                 let walked = walk::save_folder(stages, folder, images.save(stages, folder)?);
                 conclude(&walked, stages, survey)?;
                 survey.weigh_disks(folder, [before, images.weights(folder)]);
+                survey.follow_next_disks(folder, &images.saved_disks(), |note| images.disks.image_in(note));
                 Ok(walked.root)
             }
         }

@@ -87,6 +87,10 @@ pub trait Disks: Send + Sync {
     fn can_read_unmarked(&self) -> bool {
         true
     }
+    /// What tells the image that the disk with this [`Disk::note`] was read from, if that is known.
+    fn image_in(&self, _note: &str) -> Option<String> {
+        None
+    }
     fn errand(&self) -> Errand {
         Errand::Save
     }

@@ -79,6 +79,10 @@ impl Disks for GuestsDisks {
         self.keeper.lock().as_mut().ok_or_else(cairn_client::passes::interrupted)?.fill_stage(name, bytes)
     }
 
+    fn image_in(&self, note: &str) -> Option<String> {
+        cairn_guests::image_in(note)
+    }
+
     fn errand(&self) -> Errand {
         self.duty.errand.clone()
     }
