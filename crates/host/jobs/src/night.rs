@@ -199,8 +199,8 @@ impl Night<'_> {
         Ok(NightReport { outcomes, verdict })
     }
 
-    /// Puts first the jobs that others have kept from their turn, and before them those whose hours end sooner, which would
-    /// lose theirs instead. A periodic job that has failed, and not been overtaken since, stays last.
+    /// Moves each job that others have kept from its turn forward, until it meets one whose hours end sooner, which would lose
+    /// its own instead. No other job moves. A periodic job that has failed, and not been overtaken since, stays last.
     fn promote_overtaken(&mut self, runner: &Runner<'_>, now: Timestamp, first_try: Timestamp) {
         let timetable = self.timetable.as_ref();
         let claim = |job: &Job| {
@@ -209,12 +209,18 @@ impl Night<'_> {
             let end = end_of(job, first_try).filter(|_| failed.is_none() || precedence > failed)?;
             Some((end, Reverse(precedence)))
         };
-        let promoted = self.jobs.iter().filter_map(claim).filter(|(_, precedence)| precedence.0.is_some());
-        let Some(last) = promoted.max() else { return };
-        self.jobs.sort_by_cached_key(|job| {
-            let place = claim(job).filter(|claim| *claim <= last);
-            (place.is_none(), place)
-        });
+        let mut queue = Vec::from_iter(self.jobs.drain(..).map(|job| (claim(&job), job)));
+        let mut promoted = Vec::from_iter(queue.iter().filter_map(|(claim, job)| {
+            Some((claim.filter(|(_, precedence)| precedence.0.is_some())?, job.label().to_owned()))
+        }));
+        promoted.sort_by_key(|&(claim, _)| claim);
+        for (own, label) in promoted {
+            let from =
+                queue.iter().position(|(_, job)| job.label() == label).expect("it was taken from there");
+            let sooner = queue[..from].iter().rposition(|(claim, _)| claim.is_some_and(|claim| claim <= own));
+            queue[sooner.map_or(0, |place| place + 1)..=from].rotate_right(1);
+        }
+        self.jobs.extend(queue.into_iter().map(|(_, job)| job));
     }
 }
 

@@ -91,6 +91,26 @@ fn an_overtaken_job_passes_none_whose_hours_end_sooner() -> Result<()> {
 }
 
 #[test]
+fn an_overtaken_job_leaves_the_others_in_their_order() -> Result<()> {
+    let host = Host::new()?;
+    let job = |name, more: String| format!("[[job]]\nname = '{name}'\npaths = ['$W/jobs.toml']\n{more}\n");
+    let until = |minutes| {
+        let end = Timestamp::now() + SignedDuration::from_mins(minutes);
+        format!("hours = '{}-{}'", hour(-1), end.strftime("%T"))
+    };
+    let jobs = [
+        job("shop", until(50)),
+        job("bulk", until(40)),
+        job("files", "after = 'mv $W/later $W/clock'".into()),
+        job("archive", until(60)),
+    ];
+    host.write_jobs(&jobs.concat())?;
+    assert_eq!(run_on_day(&host, 0, &[])?.1, "shop saved, bulk saved, files saved, archive out_of_time");
+    assert_eq!(run_on_day(&host, 1, &[])?.1, "shop saved, bulk saved, archive saved, files saved");
+    Ok(())
+}
+
+#[test]
 fn a_user_without_a_session_notes_a_run_in_memory_while_the_disk_is_full() -> Result<()> {
     let Some(host) = Host::as_root_with("unshare setpriv")? else { return Ok(()) };
     host.write_jobs("[[job]]\nname = 'files'\npaths = ['$W/jobs.toml']\nevery = '14d'")?;
