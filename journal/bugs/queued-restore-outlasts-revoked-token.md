@@ -8,6 +8,6 @@
 
 **Fix.** A task checks its token when its turn comes. Sparing a sign-out was rejected, since a thief could sign out too.
 
-**Cost.** A queued task fails if its customer signs out, or its token expires. One that has begun goes on.
+**Cost.** A queued task fails if its customer signs out, [but not if its token expires](queued-restore-ends-with-visits-token.md). One that has begun goes on.
 
 **Test.** `serve::withdrawn::a_queued_task_does_not_begin_once_its_token_is_revoked`.

@@ -137,7 +137,8 @@ impl Server {
             .with_state(shared.clone());
         let sweep = async {
             loop {
-                if let Err(error) = shared.tokens.sweep().and(shared.tasks.sweep(&shared.accounts)) {
+                let swept = shared.tokens.sweep(|id| shared.tasks.needs_token(id));
+                if let Err(error) = swept.and(shared.tasks.sweep(&shared.accounts)) {
                     tracing::warn!(%error, "can't remove what has expired");
                 }
                 shared.call.finish();

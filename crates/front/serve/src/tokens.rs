@@ -222,6 +222,13 @@ impl Tokens {
             .ok_or_else(|| error!(BadToken, "this token is wrong, has expired or was revoked; get a new one"))
     }
 
+    /// For what was accepted while the token was valid, and has kept it from the [sweep](Self::sweep) since.
+    pub(crate) fn check_not_revoked(&self, id: &str) -> Result<()> {
+        self.original(id)?
+            .map(drop)
+            .ok_or_else(|| error!(BadToken, "its token was revoked, or its holder has signed out"))
+    }
+
     pub(crate) fn list(&self) -> Result<Vec<Token>> {
         let originals = self.tokens.find_all()?.into_iter().filter(|found| !found.is_copy);
         Ok(originals.map(|found| found.record.token).collect())
@@ -232,13 +239,17 @@ impl Tokens {
         self.tokens.remove(id)
     }
 
-    pub(crate) fn sweep(&self) -> Result<()> {
+    /// An expired token stays while it `is_needed`, so that it can still be revoked.
+    pub(crate) fn sweep(&self, is_needed: impl Fn(&str) -> bool) -> Result<()> {
         let receipts = self.receipts.lock();
         for receipt in receipts.all()?.iter().filter(|receipt| receipt.expires <= Time::now()) {
             receipts.remove(&receipt.id)?;
         }
         (self.tokens.find_all()?.iter())
-            .filter(|found| found.is_copy || found.record.token.expires <= Time::now())
+            .filter(|found| {
+                let Token { id, expires, .. } = &found.record.token;
+                found.is_copy || *expires <= Time::now() && !is_needed(id)
+            })
             .try_for_each(|found| self.revoke(&found.record.token.id))
     }
 }

@@ -174,6 +174,23 @@ fn a_queued_task_does_not_begin_once_its_token_is_revoked() -> Result<()> {
 }
 
 #[test]
+fn a_queued_task_begins_though_its_token_has_expired() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (server, snapshot, hooks) = (&site.server, site.back_up()?, site.cluster.hooks());
+    let token = server.token(json!({ "person": "ann", "account": "ann" }))?;
+    let restore =
+        json!({ "request_id": "1", "snapshot": snapshot, "paths": [site.home("ann")], "mode": "merge" });
+    hooks.arm("serve.turn")?;
+    let task = server.send(As::Token(&token), "POST", "/v1/restores", restore)?.json()?;
+    hooks.reached("serve.turn")?;
+    site.shell(0, r#"for it in state/tokens/*; do new=$(sed -E 's/("expires": ?")[0-9]{4}/\12001/' $it); echo "$new" >$it; done"#)?;
+    assert_eq!(server.get(As::Token(&token), "/v1/tasks")?.refusal(), "401 bad_token");
+    hooks.release("serve.turn")?;
+    assert_eq!(server.ended(&task)?["state"], "done");
+    Ok(())
+}
+
+#[test]
 fn a_search_shows_no_name_below_a_folder_that_cannot_be_listed() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
     site.shell(

@@ -203,7 +203,12 @@ fn news(scope: &Scope, task: &Task) -> Html {
         @if !progress.has_ended() {
             @let total = progress.total_bytes.filter(|_| progress.has_written);
             progress aria-label="Progress" value=[total.map(|_| progress.bytes)] max=[total] {}
-            p.quiet { "This page updates itself. You can close it, and the work goes on." }
+            p.quiet {
+                "This page updates itself. You can close it, and the work goes on."
+                @if progress.state == State::Queued && scope.caller.grant.role == crate::tokens::Role::Customer {
+                    " But if you sign out before it has begun, it is cancelled."
+                }
+            }
         }
         @if progress.has_written && !is_broken_off {
             p.note.good[progress.state == State::Done] role="status" {

@@ -66,6 +66,9 @@ struct Stored {
     /// Its worker died, and may have left a pin.
     #[serde(skip)]
     was_killed: bool,
+    /// That of the request, if it had one.
+    #[serde(skip)]
+    token_id: Option<String>,
     /// Dropping it cancels the task.
     #[serde(skip)]
     wanted: Option<oneshot::Sender<()>>,
@@ -135,6 +138,11 @@ impl Tasks {
         since
             .map(|other| &other.task.progress)
             .any(|it| it.has_written && matches!(it.state, State::Failed | State::Cancelled))
+    }
+
+    /// Whether a task that hasn't ended was begun with this token.
+    pub fn needs_token(&self, id: &str) -> bool {
+        self.all.lock().values().any(|it| it.token_id.as_deref() == Some(id) && !it.task.progress.has_ended())
     }
 
     /// Newest first.

@@ -58,11 +58,12 @@ pub async fn run(
     }
 }
 
-/// A task may have queued for hours. One whose account has changed hands meanwhile was cancelled by the sweep.
+/// A task may have queued for hours, so its token may well have expired. One whose account has changed hands meanwhile was
+/// cancelled by the sweep.
 async fn check_token(server: &Shared, id: Option<String>) -> Result<()> {
     let Some(id) = id else { return Ok(()) };
     server.call.ledger()?.env().step("serve.turn").await;
-    server.tokens.valid(&id).map(drop).context(|| "this task did not begin, and nothing was changed")
+    server.tokens.check_not_revoked(&id).context(|| "this task did not begin, and nothing was changed")
 }
 
 async fn follow(

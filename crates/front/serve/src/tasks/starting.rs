@@ -164,6 +164,7 @@ impl Scope {
             failed: None,
             room: 0,
             was_killed: false,
+            token_id: self.caller.token_id.clone(),
             wanted: Some(wanted),
         };
         tasks.records.put(&task.id, &stored)?;
