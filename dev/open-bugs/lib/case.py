@@ -18,6 +18,8 @@ W = os.getcwd()
 SOURCE = os.path.realpath(f"{__file__}/../../../..")
 CONTROL = os.environ.get("CONTROL") == "1"
 MIB = 1 << 20
+# In seconds. It only ends a script that hangs, so no load may come near it.
+PATIENCE = 200
 T = TypeVar("T")
 
 # Nothing is cleaned up here. The runner's namespaces see to that.
@@ -60,7 +62,7 @@ class Ended:
             return None
 
 
-def finish(process: Started, limit: float = 300) -> Ended:
+def finish(process: Started, limit: float = 3 * PATIENCE) -> Ended:
     """Kills the process once it has run for `limit` seconds."""
     while not (waited := os.wait4(process.pid, os.WNOHANG))[0]:
         if time.time() - process.began > limit:
@@ -85,7 +87,7 @@ def sh(line: str) -> str:
     return call("sh", "-c", line)
 
 
-def until(look: Callable[[], T], limit: float = 60, pause: float = 0.002) -> T:
+def until(look: Callable[[], T], limit: float = PATIENCE, pause: float = 0.002) -> T:
     """The first true answer, or the last one within the limit."""
     end = time.time() + limit
     while not (found := look()) and time.time() < end:
@@ -93,8 +95,13 @@ def until(look: Callable[[], T], limit: float = 60, pause: float = 0.002) -> T:
     return found
 
 
-def wait_for(what: str, look: Callable[[], T | None], limit: float = 60) -> T:
-    found = until(look, limit, 0.02)
+def grace(seconds: float, is_expected: bool) -> float:
+    """How long to wait for an event whose absence is a verdict. One that is expected must not be missed for being late."""
+    return PATIENCE if is_expected else seconds
+
+
+def wait_for(what: str, look: Callable[[], T | None]) -> T:
+    found = until(look, pause=0.02)
     assert found, f"waited in vain for {what}"
     return found
 

@@ -36,5 +36,5 @@ def touch(path: str) -> None:
 def measured(*words: object) -> tuple[Ended, int]:
     """Runs the host's command on two cores. Also returns its peak of memory in MiB, without that of this process."""
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-2:]))
-    done = finish(Started(["/usr/bin/time", "-o", f"{W}/peak", "-f", "%M", "taskset", "-c", cores, *argv("h", *words)]), 200)
+    done = finish(Started(["/usr/bin/time", "-o", f"{W}/peak", "-f", "%M", "taskset", "-c", cores, *argv("h", *words)]))
     return done, int(open(f"{W}/peak").read().split()[-1]) >> 10

@@ -9,7 +9,7 @@ import threading
 from collections.abc import Callable
 from typing import Any, TextIO
 
-from lib.case import Ended, Started, W, attempt, call, finish, put, sh, wait_for
+from lib.case import PATIENCE, Ended, Started, W, attempt, call, finish, put, sh, wait_for
 from lib.nodes import argv, must
 
 # The options that give a guest the monitor for `watch`.
@@ -19,7 +19,7 @@ WATCHED = "-qmp", f"unix:{W}/watch,server=on,wait=off"
 class Monitor:
     def __init__(self, path: str) -> None:
         link = socket.socket(socket.AF_UNIX)
-        link.settimeout(90)
+        link.settimeout(PATIENCE)
         wait_for(path, lambda: link.connect_ex(path) == 0)
         self.line: TextIO = link.makefile("rw")
         self.line.readline()
@@ -77,7 +77,7 @@ class Libvirt:
     def up(self) -> None:
         homes = dict.fromkeys(("HOME", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME", "XDG_CACHE_HOME"), self.home)
         self.daemon = Started(["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups", "/usr/sbin/libvirtd"], env=self.env | homes)
-        wait_for("libvirt", lambda: subprocess.run(["virsh", "list"], env=self.env, capture_output=True).returncode == 0, 90)
+        wait_for("libvirt", lambda: subprocess.run(["virsh", "list"], env=self.env, capture_output=True).returncode == 0)
 
 
 def image(path: str, pattern: int, size: str = "8M", filled: str = "4M", options: str = "") -> None:
@@ -138,7 +138,7 @@ def begin_saving_on(member: str, *options: str) -> Started:
 
 
 def save_guest(name: str, *options: str) -> Ended:
-    return finish(begin_saving(name, *options), 200)
+    return finish(begin_saving(name, *options))
 
 
 def differs(raw: str, other: str) -> bool:

@@ -23,7 +23,7 @@ def start_from_mirror(name: str, mirror: str = MIRROR) -> str:
 
 def filled_cluster() -> Ended:
     start_from_mirror("m0")
-    return run("new", "mirror", "fill", MIRROR, limit=120)
+    return run("new", "mirror", "fill", MIRROR)
 
 
 def successor(name: str, *hosts: str, mirror: str = MIRROR) -> None:
@@ -53,4 +53,4 @@ def lose_a_pack() -> None:
         volume.write(os.urandom(40_000))
     up("n0")
     assert run("admin", "check", "--read-data").code != 0
-    wait_for("the damage", lambda: "DAMAGED" in must("admin", "snapshots").out.upper(), 90)
+    wait_for("the damage", lambda: "DAMAGED" in must("admin", "snapshots").out.upper())

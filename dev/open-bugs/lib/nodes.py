@@ -12,7 +12,7 @@ import urllib.request
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from lib.case import Ended, Started, W, call, finish, put, until, wait_for
+from lib.case import PATIENCE, Ended, Started, W, call, finish, put, until, wait_for
 
 BIN = os.environ["CAIRN_BIN"]
 NODE: dict[str, subprocess.Popen[bytes]] = {}
@@ -31,7 +31,7 @@ def argv(who: str, *words: object) -> list[str]:
     return [BIN, "--config", f"{W}/{who}.toml", "--cache-dir", f"{W}/cache-{who}", *map(str, words)]
 
 
-def run(who: str, *words: object, limit: float = 300, **options: Any) -> Ended:
+def run(who: str, *words: object, limit: float = 3 * PATIENCE, **options: Any) -> Ended:
     return finish(Started(argv(who, *words), **options), limit)
 
 
@@ -100,8 +100,8 @@ def metric(pattern: str) -> float:
     return sum(float(line.split()[-1]) for line in page.splitlines() if re.match(pattern, line))
 
 
-def healthy(limit: float = 90) -> bool:
-    return bool(until(lambda: (said := status()).get("healthy") and all(node["state"] != "invited" for node in said["nodes"]), limit, 0.3))
+def healthy() -> bool:
+    return bool(until(lambda: (said := status()).get("healthy") and all(node["state"] != "invited" for node in said["nodes"]), pause=0.3))
 
 
 def cluster(
@@ -141,7 +141,7 @@ def back_up_text(who: str, text: str) -> str:
 
 
 def dump(path: str, snapshot: str = "latest") -> bytes:
-    return subprocess.run(argv("h", "dump", snapshot, path), capture_output=True, check=True, timeout=120).stdout
+    return subprocess.run(argv("h", "dump", snapshot, path), capture_output=True, check=True).stdout
 
 
 def manifest(root: str) -> dict[str, bytes]:
@@ -149,10 +149,10 @@ def manifest(root: str) -> dict[str, bytes]:
     return {os.path.relpath(path, root): hashlib.sha256(open(path, "rb").read()).digest() for path in paths}
 
 
-def restore_afresh(snapshot: str, source: str, *options: str, limit: float = 120) -> tuple[Ended, dict[str, bytes]]:
+def restore_afresh(snapshot: str, source: str, *options: str) -> tuple[Ended, dict[str, bytes]]:
     """Restores without a cache. Also returns the manifest of what came back of `source`."""
     out = tempfile.mkdtemp()
-    done = finish(Started([BIN, "--config", "h.toml", "--cache-dir", f"{out}/cache", "restore", *options, snapshot, f"{out}/to"]), limit)
+    done = finish(Started([BIN, "--config", "h.toml", "--cache-dir", f"{out}/cache", "restore", *options, snapshot, f"{out}/to"]))
     files = manifest(f"{out}/to{source}")
     shutil.rmtree(out)
     return done, files

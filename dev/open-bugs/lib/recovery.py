@@ -1,10 +1,9 @@
 """Ways to split a cluster, and to put its nodes back in time."""
 
 import signal
-import time
 from collections.abc import Callable, Iterable
 
-from lib.case import W, put, sh, wait_for
+from lib.case import W, freeze, put, sh, wait_for
 from lib.nodes import NODE, down, healthy, list_disks, must, run, status, up, wait_until_listening
 
 
@@ -19,7 +18,7 @@ def only(side: Iterable[str]) -> None:
 
 
 def recover(*options: str) -> None:
-    recovery = run("admin", "recover", "--yes", *options, limit=120)
+    recovery = run("admin", "recover", "--yes", *options)
     assert recovery.code in (0, 3), recovery.err
 
 
@@ -29,12 +28,12 @@ def give_disk(name: str, folder: str) -> None:
     down(name)
     list_disks(name, [f"{W}/{folder}"])
     up(name)
-    time.sleep(0.5)
+    wait_until_listening(name)
     assert healthy()
 
 
 def take_image(name: str) -> None:
-    NODE[name].send_signal(signal.SIGSTOP)
+    freeze(NODE[name].pid)
     sh(f"cp -a {name} {name}.image")
     NODE[name].send_signal(signal.SIGCONT)
 
@@ -53,12 +52,12 @@ def lose_ledger(name: str) -> None:
 
 def wait_until_down(*names: str) -> None:
     """Waits until a leader answers, and `status` shows those nodes as down."""
-    wait_for("a leader", lambda: {node["name"] for node in status().get("nodes", []) if node["state"] == "down"} >= set(names), 180)
+    wait_for("a leader", lambda: {node["name"] for node in status().get("nodes", []) if node["state"] == "down"} >= set(names))
 
 
 def list_snapshots() -> str:
     """Waits until the cluster gives its list, with a doubt or without."""
-    return wait_for("a listing", lambda: (listing := run("admin", "snapshots")).code in (0, 3) and listing.out or None, 180)
+    return wait_for("a listing", lambda: (listing := run("admin", "snapshots")).code in (0, 3) and listing.out or None)
 
 
 def drop_a_backup(make: Callable[[], str], old: Iterable[str] = ("n2", "n3")) -> str:

@@ -61,5 +61,5 @@ def begin(path: str, account: str = "ann", **body: object) -> str:
 
 def end(task: str, account: str = "ann") -> Any:
     return wait_for(
-        "the task", lambda: (said := api("GET", f"tasks/{task}?account={account}")[1])["state"] not in ("queued", "preparing", "restoring") and said, 200
+        "the task", lambda: (said := api("GET", f"tasks/{task}?account={account}")[1])["state"] not in ("queued", "preparing", "restoring") and said
     )

@@ -128,8 +128,10 @@ fn a_restore_in_a_container_counts_as_ended_once_it_is_killed_and_no_sooner() ->
 #[test]
 fn an_interrupt_while_the_old_files_are_discarded_comes_too_late() -> Result<()> {
     let body = r#"hack
-        : >../trace; strace -f -o ../trace -e trace=fchmod -e inject=fchmod:delay_exit=2s "$0" restore latest $W --strip-prefix $W --delete &
-        until grep -q fchmod ../trace; do kill -0 $!; sleep .05; done; kill -TERM $(cat /proc/$!/task/$!/children)
+        : >../trace; strace -D -f -o ../trace -e trace=fchmod -e inject=fchmod:delay_exit=1000s "$0" restore latest $W --strip-prefix $W --delete &
+        traced() { until grep -q $1 ../trace; do kill -0 $!; sleep .05; done; }
+        # The restore gets two seconds or more to heed the signal, and goes on when its tracer has gone.
+        traced fchmod; kill -TERM $!; traced SIGTERM; sleep 2; kill -KILL $(awk '/^TracerPid/ && $2 { print $2 }' /proc/$!/status)
         wait $!; diff -r srv ../saved"#;
     run(&[CUSTOMERS, body].concat())
 }
