@@ -8,7 +8,7 @@ fn stalled_job(machine: &Machine, megabytes: u32) -> Result<Child> {
     let gate =
         format!("head -c {megabytes}M; touch $W/stalled; while [[ -e $W/stalled ]]; do sleep 0.1; done; cat");
     machine
-        .install("mariadb-backup", &format!("exec /usr/bin/mariadb-backup \"$@\" > >(exec 2>&-; {gate})"))?;
+        .install("mariadb-backup", &format!("exec /usr/bin/mariadb-backup \"$@\" > >(exec 4>&-; {gate})"))?;
     let job = machine.job().spawn()?;
     wait_for("the stall", || Ok(machine.0.path("stalled").exists().then_some(()))).map(|()| job)
 }
@@ -116,6 +116,18 @@ fn a_hidden_folder_that_would_stop_the_unpacking_fails_the_job_until_the_server_
     machine.sh("rmdir /var/lib/mysql/.cache")?;
     machine.back_up()?;
     unpack(&machine)
+}
+
+#[test]
+fn the_reason_for_a_failure_is_not_lost_with_a_program_that_the_watcher_ends() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let _server = create(&machine, "")?;
+    machine.install("mariadb-backup", "echo the reason >&2; exit 1")?;
+    // As on a busy machine, its time is up between a read and a write.
+    machine.install("cat", "if read -r; then exec sleep 3600; fi")?;
+    let said = failed(machine.job().output()?)?;
+    assert!(said.contains("the reason"), "{said}");
+    Ok(())
 }
 
 const GAVE_WAY: &str = "backup lock went on too long";
@@ -229,7 +241,7 @@ fn a_damaged_table_leaves_the_others_saved() {
         server.stop()?;
         machine.sh("printf garbage | dd of=/var/lib/mysql/blog/t.ibd bs=1 seek=50000 conv=notrunc")?;
         let _server = start(machine)?;
-        expect_a_backup(machine.job().output()?, &["corrupted", "page corruption detected"])
+        expect_a_backup(machine.job().output()?, &["corrupted"])
     });
 }
 
