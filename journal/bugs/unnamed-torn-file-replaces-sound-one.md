@@ -6,6 +6,6 @@
 
 **Fix.** Files that changed while they were read are named first.
 
-**Cost.** If those alone fill the room, the rest are still only counted in a warning. Refusing to replace any file would block the restore of a busy host.
+**Cost.** If those alone fill the room, the rest are still only counted in a warning. Refusing to replace any file would block the restore of a busy host, but [was chosen later](unnamed-torn-copies-replace-sound-files.md).
 
 **Test.** `bad_copies_are_named_before_any_number_of_unreadable_ones`, in `crates/host/jobs/src/watcher.rs`.

@@ -39,6 +39,7 @@ fn row(snapshot: &Listed) -> [String; 7] {
     let mut notes: Vec<_> = snapshot.tags.iter().map(output::escape).collect();
     notes.extend((snapshot.flawed_files > 0).then(|| format!("({} flawed files)", snapshot.flawed_files)));
     notes.extend(snapshot.has_lost_data.then(|| "(has lost data)".to_owned()));
+    notes.extend(snapshot.is_stale.then(|| "(may have old bytes)".to_owned()));
     notes.extend(snapshot.imported.then(|| "(imported)".to_owned()));
     notes.extend(snapshot.forgotten.map(|_| "(forgotten)".to_owned()));
     notes.extend(snapshot.damaged.then(|| "(DAMAGED)".to_owned()));

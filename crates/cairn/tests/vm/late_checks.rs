@@ -60,5 +60,14 @@ fn a_late_check_counts_only_once_it_is_made_and_a_difference_saves_a_new_snapsho
     let (before, (code, _, report)) = (snapshots()?, run_after(CYCLE_HOURS)?);
     assert_eq!((code, snapshots()? - before), (Some(3), 3 + 1));
     assert_eq!(report["disks"][0]["read_whole"], "change_missed");
+    let listed = rig.host.run(&["snapshots"])?.ok()?.stdout;
+    let stale = Vec::from_iter(listed.lines().filter(|line| line.contains("may have old bytes")));
+    assert!(stale.len() == 1 && stale[0].contains(" /a "), "{listed}");
+    let (id, right) =
+        (stale[0].split(' ').next().unwrap_or_default(), report["snapshot"].as_str().unwrap_or("?"));
+    for reader in [&rig.host, rig.cluster.admin()] {
+        let said = reader.run(&["ls", id, "/a"])?.ok()?.stderr;
+        assert!(said.contains("may have old bytes") && said.contains(right), "{said}");
+    }
     rig.expect_saved(&report, "a", &["a.raw"])
 }

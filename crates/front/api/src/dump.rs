@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use cairn_core::{Result, error, escape};
+use cairn_core::{Result, ensure, error, escape};
 use cairn_format::{
     series::FlawedFile,
     tree::{Entry, Kind},
@@ -81,6 +81,11 @@ impl Dump {
                 escape(problem)
             ));
         }
+        ensure!(
+            !crate::snapshot_choice::may_hide_bad_copies(&self.pinned),
+            Invalid,
+            "it may be one of the files that the backup couldn't save soundly, which are too many for it to name"
+        );
         self.write_to(&mut io::sink()).await
     }
 

@@ -2,8 +2,16 @@
 
 use std::sync::Arc;
 
-use cairn_core::{Result, SnapshotId, SourceId, Timestamp, ensure, escape};
-use cairn_format::series::{Contents, FlawedFile, short_id};
+use cairn_core::{Result, SnapshotId, SourceId, Timestamp, WriterId, ensure, escape};
+use cairn_format::{
+    series::{Contents, FlawedFile, short_id},
+    snapshot::Private,
+};
+use cairn_jobs::flaws::{goes_first, is_of_earlier_snapshots};
+use cairn_ledger::{
+    Snapshot,
+    queries::{ListSnapshots, Only},
+};
 use cairn_mirror::{Address, Mirror};
 use cairn_series::{job_name, summary};
 use cairn_snapshot::read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted};
@@ -11,7 +19,8 @@ use cairn_units as units;
 
 use crate::{
     Call, Topic,
-    mirrors::{self},
+    host_labels::HostLabels,
+    mirrors::{self, ANY_ID},
 };
 
 /// How many other jobs a note names.
@@ -177,7 +186,7 @@ impl Which {
             let id = self.find_latest(call, mirror.as_ref(), purpose).await?;
             (choice, host) = (id.to_string().parse()?, None);
         }
-        let pinned = match mirror {
+        let pinned = match &mirror {
             None => {
                 let cluster = call.cluster()?;
                 match choice.find(&cluster.ledger, host.map(Into::into)).await {
@@ -186,7 +195,7 @@ impl Which {
                 }
             }
             Some(mirror) => {
-                let matching = mirrors::snapshots(call, &mirror, host, choice.ids()).await?;
+                let matching = mirrors::snapshots(call, mirror, host, choice.ids()).await?;
                 let snapshot = choice.pick(matching.into_iter().map(Into::into).collect(), host)?;
                 let keys = credential.keys_for(&snapshot.record)?;
                 Pinned::without_pin(snapshot, mirror.reader(), keys)?
@@ -197,8 +206,63 @@ impl Which {
             Purpose::Guest(folder) => warn_of_flaws(call, &pinned, std::slice::from_ref(folder)),
             Purpose::Compare(_) => warn_of_flaws(call, &pinned, &[]),
         }
+        match disproved_by(call, &pinned, mirror.as_deref()).await {
+            Ok(None) => {}
+            Ok(Some(later)) => call.warn(
+                Topic::IncompleteSnapshot,
+                format!(
+                    "the spot check of this snapshot has since found a write that bypassed QEMU, so it may have old bytes; \
+                     snapshot {later} has read the disk again"
+                ),
+            ),
+            Err(error) => call.warn(
+                Topic::IncompleteSnapshot,
+                format!("can't tell what the spot check of this snapshot has found: {error}"),
+            ),
+        }
         Ok(pinned)
     }
+}
+
+/// Whether it is a guest's, and was committed before its spot check was made. Its own record can't say what that has found.
+pub(crate) fn awaited_check(snapshot: &Snapshot, private: &Private) -> bool {
+    !private.disks.is_empty() && snapshot.public().checked_until.is_some()
+}
+
+/// The backup that this snapshot was compared with, if the spot check has found that one's bytes to differ.
+pub(crate) fn found_stale(snapshot: &Snapshot, private: &Private) -> Option<WriterId> {
+    private.contents.flaws.iter().find(|flaw| is_of_earlier_snapshots(&flaw.problem))?;
+    Some(snapshot.public().comparison?.with)
+}
+
+/// The snapshot that was saved because the late spot check of this one found a difference.
+async fn disproved_by(call: &Call, pinned: &Pinned, mirror: Option<&Mirror>) -> Result<Option<SnapshotId>> {
+    let (own, credential) = (&pinned.snapshot, call.credential()?);
+    let private_of = |it: &Snapshot| it.record.open_all(&credential.keys_for(&it.record).ok()?).ok()?.1;
+    if !private_of(own).is_some_and(|private| awaited_check(own, &private)) {
+        return Ok(None);
+    }
+    let is_later = |it: &Snapshot| {
+        (it.host, it.record.source) == (own.host, own.record.source) && it.record.writer > own.record.writer
+    };
+    let later: Vec<Snapshot> = match mirror {
+        Some(mirror) => {
+            let rows = mirrors::snapshots(call, mirror, None, ANY_ID).await?;
+            rows.into_iter().map(Snapshot::from).filter(is_later).collect()
+        }
+        None => {
+            let host = match credential.opens_many_hosts() {
+                true => Some(HostLabels::of_cluster(call).await?.of(own).to_owned()),
+                false => None,
+            };
+            let series = ListSnapshots { host, ids: ANY_ID, only: Some(Only::Series(own.record.source)) };
+            call.ledger()?.snapshots_where(series, is_later).await?.into_iter().map(|(it, _)| it).collect()
+        }
+    };
+    let disproves = |it: &&Snapshot| {
+        private_of(it).and_then(|private| found_stale(it, &private)) == Some(own.record.writer)
+    };
+    Ok(later.iter().find(disproves).map(|it| it.id))
 }
 
 /// The flaws and losses that the snapshot records at, above or below `paths`. No paths means all of it.
@@ -216,6 +280,15 @@ pub(crate) fn shortcomings(pinned: &Pinned, paths: &[SnapshotPath]) -> Contents 
     contents.flaws.retain(|flaw| is_asked(&flaw.path));
     contents.losses.retain(|loss| is_asked(&loss.path));
     contents
+}
+
+/// Whether the snapshot may have a torn copy of a file that it doesn't name as flawed.
+pub(crate) fn may_hide_bad_copies(pinned: &Pinned) -> bool {
+    let flaws = shortcomings(pinned, &[]).flaws;
+    // That field came with the release that names the bad copies before any other flaw.
+    let names_them_first = pinned.surroundings().has_no_credentials;
+    let has_come_to_others = names_them_first && flaws.iter().any(|it| !goes_first(&it.path, &it.problem));
+    pinned.details.flawed_files > flaws.len() as u64 && !has_come_to_others
 }
 
 /// Whoever reads a snapshot may never have seen what its backup printed.

@@ -16,6 +16,7 @@ use crate::{
     host_labels::HostLabels,
     json::as_text,
     mirrors::{self, ANY_ID},
+    snapshot_choice::{awaited_check, found_stale},
 };
 
 /// A snapshot must pass all that are given.
@@ -62,6 +63,9 @@ pub struct Listed {
     /// It lacks much of what an earlier one had.
     #[serde(skip)]
     pub has_lost_data: bool,
+    /// A spot check that followed its commit has found a difference.
+    #[serde(skip)]
+    pub is_stale: bool,
     /// The credential has its key.
     #[serde(skip)]
     pub can_open: bool,
@@ -91,14 +95,18 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
         Denied,
         "paths and tags are encrypted, and this credential has no key to them"
     );
-    let (mut newer, mut found) = (HashMap::new(), Vec::new());
+    let (mut newer, mut found, mut stale) = (HashMap::new(), Vec::new(), std::collections::HashSet::new());
     for (forgotten, snapshot, wholeness) in all.into_iter().rev() {
         let keys = call.credential()?.keys_for(&snapshot.record);
         let opened = keys.ok().map(|keys| snapshot.record.open_all(&keys));
         let can_open = opened.is_some();
         let is_unreadable = opened.as_ref().is_some_and(Result::is_err);
         let (details, private) = opened.and_then(Result::ok).unzip();
-        let (Private { job, .. }, source) = (private.flatten().unwrap_or_default(), snapshot.record.source);
+        let (private, source) = (private.flatten().unwrap_or_default(), snapshot.record.source);
+        stale.extend(found_stale(&snapshot, &private).map(|writer| (snapshot.host, source, writer)));
+        let is_stale = stale.contains(&(snapshot.host, source, snapshot.record.writer))
+            && awaited_check(&snapshot, &private);
+        let Private { job, .. } = private;
         if request.job.as_ref().is_some_and(|wanted| !is_called(wanted, job.as_deref(), source)) {
             continue;
         }
@@ -117,11 +125,12 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
                 files,
                 bytes: snapshot.bytes,
                 flawed_files,
-                incomplete: flawed_files > 0 || !snapshot.public().is_complete(),
+                incomplete: flawed_files > 0 || is_stale || !snapshot.public().is_complete(),
                 damaged: is_unreadable || wholeness == Wholeness::Damaged,
                 imported: snapshot.record.is_import(),
                 forgotten,
                 can_open,
+                is_stale,
                 has_lost_data: snapshot.public().emptied_paths > 0,
             });
         }

@@ -266,9 +266,11 @@ impl<'a> Report<'a> {
 
     pub fn flaw(&self, path: &Path, flaw: Flaw) {
         if !self.is_stopped() {
-            self.observer.counters().flawed_files.fetch_add(1, Relaxed);
             self.observer.flaw(path, &flaw);
             let (mut flawed, (paths, bytes)) = (self.flawed.lock(), &mut *self.paths.lock());
+            // Readers take a count above that of the named files to mean that some are unnamed.
+            let is_new = !flawed.contains(&path_hash(path));
+            self.observer.counters().flawed_files.fetch_add(is_new.into(), Relaxed);
             if flawed.len() < MOST_FLAWS && flawed.insert(path_hash(path)) {
                 *bytes += path.as_os_str().len() + 2 * size_of::<PathBuf>();
                 paths.extend((*bytes <= FLAWED_PATHS_BYTES).then(|| path.into()));

@@ -13,6 +13,11 @@ pub fn is_bad_copy(problem: &str) -> bool {
     KINDS.iter().any(|kind| problem.starts_with(kind))
 }
 
+/// A record names only its first flaws, and a restore must know a bad copy, or it would replace a sound file with it.
+pub fn goes_first(path: &[u8], problem: &str) -> bool {
+    is_bad_copy(problem) || path == b"/"
+}
+
 /// Its text up to the empty path that it names, if it names one.
 fn opening(kind: &Flaw) -> String {
     kind.to_string().split("\"\"").next().unwrap_or_default().into()

@@ -88,11 +88,6 @@ impl Watcher {
     }
 }
 
-/// A record names only its first flaws, and a restore must know a bad copy, or it would replace a sound file with it.
-fn goes_first(path: &Path, problem: &str) -> bool {
-    crate::flaws::is_bad_copy(problem) || path == Path::new("/")
-}
-
 impl Observer for Watcher {
     fn counters(&self) -> &Counters {
         &self.counters
@@ -109,7 +104,9 @@ impl Observer for Watcher {
         let mut flaws = self.flaws.lock();
         if flaws.len() >= MAX_LISTED_FLAWS
             && crate::flaws::is_bad_copy(&problem)
-            && let Some(spared) = flaws.iter().rfind(|(path, problem)| !goes_first(path, problem))
+            && let Some(spared) = flaws
+                .iter()
+                .rfind(|(path, problem)| !crate::flaws::goes_first(path.as_os_str().as_bytes(), problem))
         {
             let spared = spared.0.clone();
             flaws.remove(&spared);
@@ -134,9 +131,9 @@ impl Observer for Watcher {
     }
 
     fn journal_missed(&self, miss: &dyn std::fmt::Display) {
-        self.counters.flawed_files.fetch_add(1, Relaxed);
         self.listener.hear(Notice::Flaw { path: "/".into(), problem: miss.to_string() });
-        self.flaws.lock().insert("/".into(), miss.to_string());
+        let is_new = self.flaws.lock().insert("/".into(), miss.to_string()).is_none();
+        self.counters.flawed_files.fetch_add(is_new.into(), Relaxed);
     }
 
     fn left_out(&self, path: &Path, reason: LeftOut) {
@@ -153,8 +150,9 @@ impl Observer for Watcher {
             problem: problem.clone(),
         };
         let flaws = self.flaws.lock();
-        let (first, others): (Vec<_>, Vec<_>) =
-            flaws.iter().partition(|(path, problem)| goes_first(path, problem));
+        let (first, others): (Vec<_>, Vec<_>) = flaws
+            .iter()
+            .partition(|(path, problem)| crate::flaws::goes_first(path.as_os_str().as_bytes(), problem));
         first.into_iter().chain(others).map(file).collect()
     }
 

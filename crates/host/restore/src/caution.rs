@@ -32,6 +32,16 @@ pub const BEHIND_LINK: &str = "it lies behind a symlink that the backup isn't kn
 pub const ONLY_ADDED: &str = "only missing files are restored there, since it is a symlink that the backup isn't known to have followed";
 const FLAWED: &str = "not replaced, as the backup couldn't save it soundly; \
                       choose another snapshot, restore a copy, or add --despite-damage";
+const MAY_BE_FLAWED: &str = "not replaced, as it may be one of the files that the backup couldn't save soundly, \
+                             which are too many for it to name; choose another snapshot, restore a copy, or add --despite-damage";
+
+/// The paths that the backup couldn't save soundly, as when they changed while it read them. They replace nothing.
+#[derive(Clone, Default)]
+pub struct Flawed {
+    pub named: HashSet<SnapshotPath>,
+    /// The snapshot may have had no room to name some.
+    pub may_be_any: bool,
+}
 
 /// Leave to destroy what has a name. Only the checks here make one, and all that replaces or deletes in a folder takes one.
 /// Writers are looked for in that very step, since one may come at any time.
@@ -51,8 +61,7 @@ pub struct Caution {
     pub refuses_links: bool,
     /// It replaces and deletes files that programs are writing to.
     pub ignores_writers: bool,
-    /// See [`Request::flawed`](crate::Request::flawed).
-    pub flawed: HashSet<SnapshotPath>,
+    pub flawed: Flawed,
     /// See [`Surroundings::followed`](cairn_format::surroundings::Surroundings::followed).
     pub followed: BTreeSet<u64>,
     pub keys: KeyNames,
@@ -62,8 +71,9 @@ pub struct Caution {
 impl Caution {
     /// Fails if the snapshot's file of this name may replace nothing.
     pub fn ensure_sound(&self, folder: &Place, name: &[u8]) -> Result<()> {
-        let flawed = &self.flawed;
-        ensure!(flawed.is_empty() || !flawed.contains(&folder.path().join(name)), Io, "{FLAWED}");
+        let Flawed { named, may_be_any } = &self.flawed;
+        ensure!(named.is_empty() || !named.contains(&folder.path().join(name)), Io, "{FLAWED}");
+        ensure!(!may_be_any, Io, "{MAY_BE_FLAWED}");
         Ok(())
     }
 

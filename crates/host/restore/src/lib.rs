@@ -50,7 +50,7 @@ mod unsaved;
 mod write;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -72,6 +72,7 @@ use self::{
 };
 pub use self::{
     attributes::for_another_group,
+    caution::Flawed,
     detour::leads_elsewhere,
     disks::{Definition, Format, NewFile, read_small, restore_disks},
     folder::{draft_name, is_abandoned_draft, remove_draft},
@@ -104,8 +105,7 @@ pub struct Request<'a> {
     pub key_files: Vec<PathBuf>,
     /// Nor are these.
     pub credentials: cairn_source::credentials::ClusterCredentials,
-    /// The paths that the backup couldn't save soundly, as when they changed while it read them. They replace nothing.
-    pub flawed: HashSet<SnapshotPath>,
+    pub flawed: Flawed,
     /// Replaces and deletes files even if some of the snapshot is flawed or can't be read.
     pub despite_damage: bool,
     pub owners: Owners,
@@ -180,7 +180,7 @@ pub async fn restore(
         syncs: request.syncs,
         scratch: request.scratch,
         followed: request.followed,
-        flawed: if request.despite_damage { HashSet::new() } else { request.flawed },
+        flawed: if request.despite_damage { Flawed::default() } else { request.flawed },
         keys: KeyNames::of(&request.key_files, request.credentials),
         leftovers: leftovers.into(),
         selection: selection.clone(),

@@ -19,7 +19,7 @@ use futures::TryStreamExt;
 
 use crate::{
     aside::{Aside, Ending, Leftovers},
-    caution::{Caution, KeyNames},
+    caution::{Caution, Flawed, KeyNames},
     durable::Kernel,
     old::{Guard, Overwrite},
     place::Place,
@@ -50,7 +50,7 @@ pub struct Job<'a> {
     pub syncs: bool,
     pub scratch: Arc<dyn Disk>,
     pub followed: BTreeSet<u64>,
-    pub flawed: HashSet<SnapshotPath>,
+    pub flawed: Flawed,
     pub keys: KeyNames,
     pub leftovers: Arc<Leftovers>,
     pub selection: Arc<Selection>,

@@ -36,6 +36,29 @@ fn a_file_that_was_saved_torn_replaces_nothing_unasked() -> Result<()> {
 }
 
 #[test]
+fn a_bad_copy_that_the_snapshot_has_no_room_to_name_replaces_nothing_unasked() -> Result<()> {
+    // The placeholder of a killed restore is a bad copy too, and needs no race.
+    script(
+        r#"put site/page site/lost; long=$(printf %0200d 0)
+        for number in $(seq 100 299); do ln -s /dev/null/cairn-has-not-finished-restoring-this site/$long$number; done
+        code=0; cairn backup site 2>/dev/null || code=$?; [ $code = 3 ]
+        last=site/${long}299; rm $last site/lost; echo sound >$last
+        fails in_place --exclude '0*[0-8]' 2>../said; grep '299: not replaced.*too many.*--despite-damage' ../said
+        grep -x sound $last; [ -e site/lost ]
+        echo hacked >site/page; in_place --path $W/site/page --despite-damage 2>/dev/null; grep -x site/page site/page"#,
+    )
+}
+
+#[test]
+fn any_number_of_unreadable_files_holds_no_other_back() -> Result<()> {
+    script(
+        r#"put site/page; long=$(printf %0200d 0); (cd site; seq -f $long%g 100 299 | xargs touch; chmod 0 0*)
+        code=0; setpriv --bounding-set -dac_override,-dac_read_search "$0" backup site 2>/dev/null || code=$?; [ $code = 3 ]
+        echo hacked >site/page; in_place 2>../said; grep "doesn't name" ../said; grep -x site/page site/page"#,
+    )
+}
+
+#[test]
 fn a_dry_run_names_the_paths_of_the_target() -> Result<()> {
     script(
         r#"put home/acme/page home/zenith/page; cairn backup home

@@ -179,11 +179,14 @@ async fn restore_pinned(
         } else {
             pinned.surroundings().followed
         },
-        flawed: flaws
-            .iter()
-            .filter(|flaw| !is_of_earlier_snapshots(&flaw.problem))
-            .filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok())
-            .collect(),
+        flawed: engine::Flawed {
+            named: flaws
+                .iter()
+                .filter(|flaw| !is_of_earlier_snapshots(&flaw.problem))
+                .filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok())
+                .collect(),
+            may_be_any: crate::snapshot_choice::may_hide_bad_copies(pinned),
+        },
         key_files: call.key_files(),
         credentials: call.credential()?.of_its_cluster(),
         despite_damage: request.despite_damage,
