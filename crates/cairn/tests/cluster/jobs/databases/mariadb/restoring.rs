@@ -22,6 +22,23 @@ fn the_way_back_refuses_a_live_server_at_any_socket() -> Result<()> {
 }
 
 #[test]
+fn the_way_back_refuses_a_live_server_whose_process_it_cannot_see() -> Result<()> {
+    let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
+    let _server = create(&machine, "")?;
+    machine.back_up()?;
+    unpack(&machine)?;
+    fs::write(machine.0.path("way-back"), steps().block_with("--copy-back"))?;
+    let refusal = || machine.fails("unshare --pid --fork --mount-proc bash $W/way-back");
+    machine.sh("mv /run/mysqld/{mysqld,elsewhere}.sock")?;
+    assert!(refusal()?.contains("first stop the server that has locked"));
+    // A server runs on when its files are deleted, and only its socket then shows it.
+    machine.sh("mv /run/mysqld/{elsewhere,mysqld}.sock && rm /var/lib/mysql/{aria_log_control,ibdata1}")?;
+    assert!(refusal()?.contains("first stop the server at /run/mysqld/mysqld.sock"));
+    assert_eq!(machine.sh("find /var/lib/mysql -maxdepth 1 -name 'restore-*'")?, "");
+    Ok(())
+}
+
+#[test]
 fn the_whole_server_gets_back_the_bytes_that_were_there() -> Result<()> {
     let Some(machine) = Machine::with(PROGRAMS)? else { return Ok(()) };
     let (server, run) = (create(&machine, "max_allowed_packet=100M")?, |text: &str| sql(&machine, text));
