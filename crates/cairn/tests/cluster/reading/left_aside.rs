@@ -102,6 +102,26 @@ fn a_restore_that_was_killed_while_it_discarded_is_never_taken_back() -> Result<
 }
 
 #[test]
+fn nor_is_it_taken_back_on_a_bind_mount() -> Result<()> {
+    run(r#"mkdir -p ../elsewhere site/uploads; mount --bind ../elsewhere site/uploads
+        put site/page site/uploads/a site/uploads/b site/www/deep/last; cairn backup site
+        echo hacked | tee site/page site/uploads/a site/uploads/b site/www/deep/last
+        ! strace -f -o /dev/null -e trace=unlinkat -e inject=unlinkat:signal=KILL "$0" restore latest $W --strip-prefix $W
+        [ -d site/uploads/.cairn-aside-* ]; grep -x site/uploads/b site/uploads/b
+        in_place --path $W/site/page; in_place --path $W/site/uploads/a; grep -x site/uploads/b site/uploads/b"#)
+}
+
+#[test]
+fn a_restore_of_single_files_removes_the_empty_closed_folder_that_it_left_when_it_was_killed() -> Result<()> {
+    run(r#"put site/a site/b site/c; cairn backup site
+        for mode in 1700 700; do
+            echo hacked | tee site/a site/b site/c; killed_at_end --path $W/site/a --path $W/site/b
+            rm site/.cairn-aside-*/*; chmod $mode site/.cairn-aside-*
+            in_place --path $W/site/a --path $W/site/b; [ "$(ls -A site | xargs)" = 'a b c' ]; grep hacked site/c
+        done"#)
+}
+
+#[test]
 fn a_restore_of_one_path_puts_nothing_back_beside_it() -> Result<()> {
     let body = r#"hack; killed_at_end --delete; rm srv/bob/photo
         in_place --path $W/srv/bob/photo --overwrite never 2>../said; grep 'srv/.cairn-aside.*first puts them back' ../said

@@ -15,7 +15,7 @@ use cairn_source::inspect::Status;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustix::{
-    fs::{self, AtFlags, Mode},
+    fs::{self, AtFlags, Mode, StatxAttributes, StatxFlags},
     io::Errno,
 };
 
@@ -97,7 +97,7 @@ impl Aside {
 
     /// Records that the restore has succeeded, before the lowest folders show it.
     async fn spend_tops(&self, env: &Env, tools: &Arc<Tools>) {
-        let tops = {
+        let places = {
             let holders = &self.folders.lock().by_identity;
             let is_led_to = |place: &Place| {
                 let both = place.entered.get().zip(place.parent.as_deref().and_then(identity_of));
@@ -105,16 +105,27 @@ impl Aside {
                     own.detour.is_none() && own.identity.0 == above.0 && holders.contains_key(&above)
                 })
             };
-            Vec::from_iter(holders.values().filter(|it| !is_led_to(&it.place)).map(|it| it.place.clone()))
+            Vec::from_iter(holders.values().map(|it| (it.place.clone(), is_led_to(&it.place))))
         };
         let (tools, name) = (tools.clone(), self.name.clone());
-        let spend = move |top: &Arc<Place>| -> io::Result<()> {
-            let folder = tools.target.folder(top, None)?;
+        let spend = move |(place, is_led_to): &(Arc<Place>, bool)| -> io::Result<()> {
+            let folder = tools.target.folder(place, None)?;
+            // A later restore doesn't follow the closed folders into a mount, even of the same file system.
+            if *is_led_to && !may_be_mount(folder.as_fd()) {
+                return Ok(());
+            }
             Ok(fs::fchmod(open_closed(folder.as_fd(), &name)?.0, Mode::RWXU | IS_SPENT)?)
         };
         // What fails here fails again in that folder's turn, and is named then.
-        env.blocking(move || tops.iter().for_each(|top| _ = spend(top))).await;
+        env.blocking(move || places.iter().for_each(|place| _ = spend(place))).await;
     }
+}
+
+/// Linux says so only from 5.8.
+fn may_be_mount(folder: BorrowedFd) -> bool {
+    let root = StatxAttributes::MOUNT_ROOT;
+    !fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
+        .is_ok_and(|found| found.stx_attributes_mask.contains(root) && !found.stx_attributes.contains(root))
 }
 
 /// Whether the restore that has made this closed folder had succeeded. No other user's folder can say so.

@@ -3,7 +3,7 @@
 use std::{
     collections::HashSet,
     io,
-    os::fd::{AsFd, BorrowedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
 };
 
 use cairn_core::error;
@@ -92,6 +92,7 @@ impl Leftovers {
     }
 
     /// Whether this closed folder would later take back some of this restore. In a folder that only leads to a path, most don't.
+    /// One beside a path goes too if that puts nothing back, since it may be this restore's own, and each backup names it.
     fn is_in_the_way(&self, folder: BorrowedFd, place: &Place, name: &[u8]) -> bool {
         if self.restores(place) {
             return true;
@@ -102,9 +103,11 @@ impl Leftovers {
         let chosen = HashSet::<&[u8]>::from_iter(chosen.flat_map(|name| [name, sqlite::split(name).0]));
         let has_one = || -> io::Result<bool> {
             let records = record::list(open_any_closed(folder, name)?.0.as_fd())?;
+            let is_litter = records.is_empty() || is_spent(folder, name);
             Ok(records
                 .iter()
-                .any(|it| chosen.contains(it.name()) || chosen.contains(sqlite::split(it.name()).0)))
+                .any(|it| chosen.contains(it.name()) || chosen.contains(sqlite::split(it.name()).0))
+                || is_litter && !leads_to_unspent(DEEPEST, folder))
         };
         !chosen.is_empty() && has_one().unwrap_or(true)
     }
@@ -159,11 +162,8 @@ impl Leftovers {
         }
         let (earlier_notices, mut returned) = (self.notices.lock().len(), 0);
         // The restore may never enter these, as when `--delete` had begun to empty them.
-        for name in listed(folder, |name| !is_closed_folder(name) && levels > 0) {
-            if let Ok(below) = open_beneath(folder, &name, OFlags::RDONLY, Mounts::Refuse) {
-                let found = listed(below.as_fd(), is_closed_folder);
-                returned += self.settle_within(levels - 1, target, below.as_fd(), &path.join(&name), found);
-            }
+        for (name, below, found) in subfolders(levels, folder) {
+            returned += self.settle_within(levels - 1, target, below.as_fd(), &path.join(&name), found);
         }
         let leads_on = has_problem(&self.notices.lock()[earlier_notices..]);
         for name in found {
@@ -182,6 +182,22 @@ impl Leftovers {
         }
         returned
     }
+}
+
+/// The folders in `folder` that have closed folders, each with its name and theirs. It gives none if no `levels` are left.
+fn subfolders(levels: usize, folder: BorrowedFd) -> impl Iterator<Item = (Vec<u8>, OwnedFd, Vec<Vec<u8>>)> {
+    listed(folder, |name| !is_closed_folder(name) && levels > 0).into_iter().filter_map(move |name| {
+        let below = open_beneath(folder, &name, OFlags::RDONLY, Mounts::Refuse).ok()?;
+        let found = listed(below.as_fd(), is_closed_folder);
+        (!found.is_empty()).then_some((name, below, found))
+    })
+}
+
+/// Whether settling a closed folder in `folder` could put files back below it.
+fn leads_to_unspent(levels: usize, folder: BorrowedFd) -> bool {
+    subfolders(levels, folder).any(|(_, below, found)| {
+        found.iter().any(|name| !is_spent(below.as_fd(), name)) || leads_to_unspent(levels - 1, below.as_fd())
+    })
 }
 
 fn settle_one(
