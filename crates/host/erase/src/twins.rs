@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cairn_client::ChunkReader;
 use cairn_core::{Error, Result, SourceId, error};
 use cairn_format::tree::{Entry, Kind};
-use cairn_restore::sqlite::logs_beside;
+use cairn_restore::sqlite::{Logs, logs_beside};
 use cairn_snapshot::read::SnapshotPath;
 
 use crate::{
@@ -51,7 +51,7 @@ pub async fn log_of_database(
     let tree = version.tree(reader);
     for file in places.iter().filter(|place| files.contains(place)) {
         let logs = match tree.kind_at(&file.parent()).await {
-            Ok(Some(Kind::Directory(_))) => logs_beside(&tree, file).await,
+            Ok(Some(Kind::Directory(_))) => logs_beside(&tree, file, Logs::WithRows).await,
             other => other.map(|_| Vec::new()),
         };
         match logs.map(|logs| logs.into_iter().find(|log| !goes(log, places))) {

@@ -97,3 +97,16 @@ fn the_log_of_an_erased_database_is_named_until_it_is_erased_too() -> Result<()>
     assert!(!site.host.run(&["ls", "latest", text(&site.homes)])?.ok()?.stdout.contains("shop.db-wal"));
     Ok(())
 }
+
+#[test]
+fn so_is_a_journal_whose_header_sqlite_has_zeroed() -> Result<()> {
+    let site = Site::start(ClusterSpec::nodes(1))?;
+    let (database, log) = (site.homes.join("shop.db"), site.homes.join("shop.db-journal"));
+    write(&database, &noise(1, 4096))?;
+    write(&log, &[&[0; 512][..], &noise(2, 4104)].concat())?;
+    site.host.run(&["backup", text(&site.homes)])?.ok()?;
+    let erase = ["erase", "--host=web", "--yes", "--path", text(&database)];
+    let erased = site.admin.run(&erase)?;
+    assert!(erased.code == Some(3) && erased.stdout.contains("shop.db-journal is a log"), "{erased:?}");
+    site.admin.run(&[&erase[..], &["--path", text(&log)]].concat())?.ok().map(drop)
+}
