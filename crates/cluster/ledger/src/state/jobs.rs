@@ -107,6 +107,11 @@ pub struct Intent {
 }
 
 impl Job {
+    /// A failure that nobody has seen makes room last, and so does a job that is on its first run.
+    fn is_news(&self) -> bool {
+        self.runs.is_empty() || self.failure().is_some()
+    }
+
     /// Whether older runs may have made room for these.
     pub fn may_have_dropped_runs(&self) -> bool {
         self.runs.len() >= RUNS_KEPT
@@ -220,6 +225,17 @@ impl Jobs {
         }
     }
 
+    /// No job that has made room for another was tried later than this. Of those without news, the oldest go first.
+    pub(super) fn last_try_of_dropped(&self, host: HostId) -> super::Age {
+        let tries = |only_first_to_go: bool| {
+            let goes_first = |job: &Job| !job.is_news() && !job.is_dismissed;
+            self.of_host(host)
+                .filter(move |(_, job)| !only_first_to_go || goes_first(job))
+                .map(|(_, job)| job.last_tried)
+        };
+        tries(true).min().or_else(|| tries(false).max()).unwrap_or_default()
+    }
+
     pub(super) fn drop_of(&mut self, host: HostId) {
         self.0.remove(&host);
     }
@@ -245,11 +261,7 @@ impl Jobs {
     fn in_the_way_of(&self, host: HostId, source: SourceId, max_jobs: usize) -> Option<SourceId> {
         let jobs = &self.0.get(&host)?.0;
         if jobs.len() >= max_jobs && !jobs.contains_key(&source) {
-            // A failure that nobody has seen goes last, and so does a job that is on its first run.
-            let worth = |job: &Job| {
-                let is_news = job.runs.is_empty() || job.failure().is_some();
-                (is_news && !job.is_dismissed, job.runs.last().map(|run| run.time))
-            };
+            let worth = |job: &Job| (job.is_news() && !job.is_dismissed, job.runs.last().map(|run| run.time));
             return jobs.iter().min_by_key(|(_, job)| worth(job)).map(|(&source, _)| source);
         }
         None

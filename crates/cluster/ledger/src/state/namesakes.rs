@@ -50,6 +50,7 @@ impl Ledger {
         is_running: impl Fn(SourceId) -> bool,
     ) -> Vec<KnownSeries> {
         let is_crowded = self.hosts.jobs.of_host(host).count() >= self.max_jobs_of(host);
+        let of_dropped = is_crowded.then(|| self.hosts.jobs.last_try_of_dropped(host));
         let describe = |source| {
             let (job, last) = (self.hosts.jobs.get(host, source), self.snapshots.last_begun(host, source));
             let last = last.as_ref();
@@ -67,9 +68,8 @@ impl Ledger {
                 _ if is_running(source) => Some(self.age),
                 Some(job) => Some(job.last_tried),
                 // A removal of the host drops its jobs too, and may be taken back.
-                None => (!is_inherited
-                    && (is_crowded || last.is_some_and(|last| last.record.version() == 1)))
-                .then_some(Age(0)),
+                None if is_inherited => None,
+                None => of_dropped.or(last.filter(|last| last.record.version() == 1).map(|_| Age(0))),
             };
             KnownSeries { source, name, subject: mark.map(|mark| mark.subject), last_tried }
         };

@@ -2,6 +2,7 @@
 //! interleavings.
 
 mod audit_room;
+mod crowded_hosts;
 mod enrolments;
 mod erasure;
 mod fourth;
