@@ -273,3 +273,21 @@ fn host_add_for_a_known_name_never_advises_removing_the_host() -> Result<()> {
     assert!(warning.contains("reads its 1 snapshots") && !warning.contains("remove"), "{warning}");
     Ok(())
 }
+
+#[test]
+fn the_audit_of_a_name_that_nobody_has_is_refused() -> Result<()> {
+    let cluster = crate::start(ClusterSpec::nodes(1))?;
+    let admin = cluster.admin();
+    cluster.host("web")?;
+    add(&cluster, "bob", &["--role=manage"])?;
+    for (option, name) in [("--by", "Bob"), ("--by", "operator bob"), ("--host", "wbe")] {
+        let refused = admin.run(&["audit", option, name])?;
+        assert!(refused.code == Some(1) && refused.stderr.contains("is called"), "{refused:?}");
+    }
+    for name in ["bob", "web", "cluster"] {
+        admin.run(&["audit", "--by", name])?.ok()?;
+    }
+    admin.run(&["host", "remove", "web", "--yes"])?.ok()?;
+    assert_eq!(admin.json(&["audit", "--host", "web"])?[0]["action"], "host add");
+    Ok(())
+}

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use cairn_core::{HostId, OperatorRole, Result, Timestamp, escape};
+use cairn_core::{HostId, OperatorRole, Result, Timestamp, ensure, escape};
 use cairn_format::snapshot::open_note;
 use cairn_ledger::{
     Actor, ClusterMap, Command, Event, MirrorSchedule, Policy, Role,
@@ -58,14 +58,23 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     let (audit, map, now) = (ledger.ask(GetAudit).await?, ledger.map().await?, ledger.env().wall_clock());
     let (credential, hosts) = (call.credential()?, ledger.ask(ListHosts).await?);
     let host_id = hosts.iter().find(|host| Some(&host.name) == request.host.as_ref()).map(|host| host.id);
+    let (operators, _) = ledger.ask(ListOperators).await?;
+    // After a leak, an empty record would read as if the thief had done nothing.
+    if let Some(by) = &request.by {
+        let mut names = (hosts.iter().map(|host| &*host.name))
+            .chain(operators.iter().map(|(operator, _)| &*operator.spec.name))
+            .chain(audit.trails.keys().chain([&Actor::Admin, &Actor::Cluster]).map(|actor| name_of(actor).1));
+        let advice = "see `cairn operator list` and `cairn host list`";
+        ensure!(names.any(|name| name == by), NotFound, "nobody is called {}; {advice}", escape(by));
+    }
+    if let Some(host) = request.host.as_ref().filter(|_| host_id.is_none()) {
+        let mut all = audit.trails.values().flat_map(|trail| trail.events.iter());
+        let was_host = all.any(|event| !is_read_of_any(event) && concerns(event, host, None));
+        ensure!(was_host, NotFound, "no host is called {}; see `cairn host list`", escape(host));
+    }
     let mut events = Vec::new();
     for (actor, trail) in &audit.trails {
-        let (kind, name) = match actor {
-            Actor::Admin => (ActorKind::Admin, "admin"),
-            Actor::Cluster => (ActorKind::Cluster, "cluster"),
-            Actor::Host(name) => (ActorKind::Host, name.as_str()),
-            Actor::Operator(name) => (ActorKind::Operator, name.as_str()),
-        };
+        let (kind, name) = name_of(actor);
         if request.by.as_ref().is_some_and(|by| by != name) {
             continue;
         }
@@ -84,7 +93,6 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     }
     events.sort_by_key(|(.., event)| event.position);
     let by_name: HashMap<_, _> = hosts.iter().map(|host| (&host.name, host)).collect();
-    let (operators, _) = ledger.ask(ListOperators).await?;
     let groups =
         BTreeSet::from_iter(operators.iter().filter_map(|(operator, _)| operator.spec.role.host_group()));
     let refusals = Vec::from_iter(groups.into_iter().filter_map(|group| credential.keys_for_refusals(group)));
@@ -106,6 +114,20 @@ pub async fn list(call: &Call, request: &Request) -> Result<Vec<Listed>> {
     Ok(events.into_iter().map(listed).collect())
 }
 
+fn name_of(actor: &Actor) -> (ActorKind, &str) {
+    match actor {
+        Actor::Admin => (ActorKind::Admin, "admin"),
+        Actor::Cluster => (ActorKind::Cluster, "cluster"),
+        Actor::Host(name) => (ActorKind::Host, name),
+        Actor::Operator(name) => (ActorKind::Operator, name),
+    }
+}
+
+/// The admin's search or check names no host, and may have read any.
+fn is_read_of_any(event: &Event) -> bool {
+    matches!(event.command, Command::Open { .. }) && host_of(event).is_none()
+}
+
 fn host_of(event: &Event) -> Option<&String> {
     match &event.command {
         Command::SetQuota { host, .. } | Command::AllowImports { host, .. } | Command::RevokeHost(host) => {
@@ -122,8 +144,8 @@ fn concerns(event: &Event, host: &String, id: Option<HostId>) -> bool {
         Command::AddHosts(names) => names.contains(host),
         Command::EnrolHosts(hosts) => hosts.iter().any(|new| new.name == *host),
         Command::AddOperator(spec) => id.is_some_and(|id| spec.role == OperatorRole::Restore(id)),
-        // The admin's search or check names no host, and may have read any.
-        command => host_of(event).map_or(matches!(command, Command::Open { .. }), |named| named == host),
+        Command::DismissJob { host, .. } | Command::ConfirmJob { host, .. } if id == Some(*host) => true,
+        _ => is_read_of_any(event) || host_of(event) == Some(host),
     }
 }
 
@@ -190,7 +212,7 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
         Command::AddOperator(spec) => ("operator add", vec![spec.name.clone(), spec.role.name().into()]),
         Command::RevokeOperator(name) => ("operator revoke", vec![name.clone()]),
         Command::SetLock(period) => ("policy set", vec![format!("--lock {}", units::period(*period))]),
-        Command::SetPolicy(policy) => ("policy set", options_of_policy(policy)),
+        Command::SetPolicy(policy) => ("policy set", vec![format!("leaves {}", settings_of_policy(policy))]),
         Command::ScheduleMirror(schedule) => {
             ("mirror schedule", schedule.as_ref().map_or(vec!["--off".into()], options_of_schedule))
         }
@@ -214,8 +236,8 @@ fn describe(event: &Event, map: &ClusterMap) -> (String, Vec<String>) {
     (action.into(), details)
 }
 
-/// The record has the whole policy, and not which part was changed.
-fn options_of_policy(policy: &Policy) -> Vec<String> {
+/// The record has the whole policy, and not which part was changed. So a setting that is off is named too.
+fn settings_of_policy(policy: &Policy) -> String {
     let Policy {
         keep_last,
         keep_daily,
@@ -226,17 +248,13 @@ fn options_of_policy(policy: &Policy) -> Vec<String> {
         max_backups,
         collect_at,
     } = *policy;
-    let count = |count: u32| (count > 0).then(|| count.to_string());
-    options([
-        ("keep-last", count(keep_last)),
-        ("keep-daily", count(keep_daily)),
-        ("keep-weekly", count(keep_weekly)),
-        ("keep-monthly", count(keep_monthly)),
-        ("collect-every", collect_every.map(units::period)),
-        ("collect-at", collect_at.map(cairn_upkeep::hours::describe)),
-        ("grace", Some(units::period(policy.grace()))),
-        ("max-backups", count(max_backups)),
-    ])
+    let every = collect_every.map_or("unset".into(), units::period);
+    let (hours, grace) =
+        (collect_at.map_or("unset".into(), cairn_upkeep::hours::describe), units::period(policy.grace()));
+    format!(
+        "keep-last {keep_last}, keep-daily {keep_daily}, keep-weekly {keep_weekly}, keep-monthly {keep_monthly}, \
+         collect-every {every}, collect-at {hours}, grace {grace}, max-backups {max_backups}"
+    )
 }
 
 fn options_of_schedule(
@@ -255,12 +273,16 @@ fn options(values: impl IntoIterator<Item = (&'static str, Option<String>)>) -> 
 }
 
 #[test]
-fn a_policy_and_a_schedule_are_described_by_their_options() {
+fn a_policy_and_a_schedule_are_described_by_their_settings() {
     let every = Duration::from_hours(6);
     let policy = Policy { keep_last: 3, grace: Some(every), ..Policy::default() };
     let schedule = MirrorSchedule { url: "s3://far".into(), every, delay: None, bytes_per_second: None };
     for (command, expected) in [
-        (Command::SetPolicy(policy), "policy set --keep-last 3 --grace 6h"),
+        (
+            Command::SetPolicy(policy),
+            "policy set leaves keep-last 3, keep-daily 0, keep-weekly 0, keep-monthly 0, collect-every unset, collect-at unset, \
+             grace 6h, max-backups 0",
+        ),
         (Command::ScheduleMirror(Some(schedule)), "mirror schedule s3://far --every 6h"),
         (Command::ScheduleMirror(None), "mirror schedule --off"),
     ] {

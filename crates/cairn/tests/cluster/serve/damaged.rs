@@ -20,7 +20,7 @@ fn a_folder_whose_listing_is_lost_is_named_and_the_rest_is_restored() -> Result<
         volumes.push(bytes);
     }
     let volume = volumes.into_iter().max_by_key(Vec::len).context("no volume")?;
-    site.back_up()?;
+    let snapshot = site.back_up()?;
     ensure!(rot(node, &volume[volume.len() / 2..][..16])? > 0, "the listing isn't on the node");
     site.shell(ANN, "rm -r home/ann/www")?;
     let task = site.restore("1", "missing", "ann/www")?;
@@ -29,5 +29,8 @@ fn a_folder_whose_listing_is_lost_is_named_and_the_rest_is_restored() -> Result<
         "{task}"
     );
     assert_eq!(site.shell(ANN, "ls home/ann/www")?, "index.html\n");
+    let route = format!("/snapshots/{snapshot}/files?path={}", site.home("ann/www/photos"));
+    let page = site.server.page("ann", &route)?;
+    assert!(page.contains("no files to show") && !page.contains("was empty"), "{page}");
     Ok(())
 }

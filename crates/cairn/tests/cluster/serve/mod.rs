@@ -150,6 +150,14 @@ impl Server {
         self.send(who, "GET", route, Value::Null)
     }
 
+    /// As a customer's browser gets it.
+    fn page(&self, account: &str, route: &str) -> Result<String> {
+        let cookie = format!("cairn_token={}", self.token(json!({ "person": account, "account": account }))?);
+        let mut curl = Command::new("curl");
+        curl.args(["--cookie", &cookie, &format!("{}{route}", self.url)]);
+        Ok(Answer::of(&mut curl, "GET", &Value::Null)?.text())
+    }
+
     fn staff_token(&self, options: &[&str]) -> Result<String> {
         let state = self.folder.join("state");
         Ok(word(

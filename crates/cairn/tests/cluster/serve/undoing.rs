@@ -667,3 +667,18 @@ fn an_undo_links_to_a_name_that_an_earlier_one_has_put_back() -> Result<()> {
     assert_eq!(site.undo(&task)?["state"], "done");
     site.shell(ANN, "cd home/ann/www; [ a -ef c ]").map(drop)
 }
+
+#[test]
+fn a_restore_is_called_undone_only_while_its_undo_stands() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.back_up()?;
+    site.shell(ANN, "echo defaced >home/ann/www/index.html")?;
+    let mut last = site.restore("1", "merge", "ann/www")?;
+    let route = format!("/tasks/{}", word(&last["id"]));
+    for words in ["has been undone since", "has been taken back", "has been undone since"] {
+        last = site.undo(&last)?;
+        let page = site.server.page("ann", &route)?;
+        assert!(page.contains(words), "{page}");
+    }
+    Ok(())
+}

@@ -191,6 +191,20 @@ fn a_queued_task_begins_though_its_token_has_expired() -> Result<()> {
 }
 
 #[test]
+fn a_download_that_is_refused_late_is_recorded_as_refused() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    site.shell(ANN, "ln -s www home/ann/shortcut")?;
+    let route = format!("/v1/snapshots/{}/download?path={}", site.back_up()?, site.home("ann/shortcut"));
+    assert_eq!(site.server.get(As::User(ANN), &route)?.refusal(), "400 invalid");
+    let line = cairn_lab::harness::wait_for("the event", || {
+        let record = site.cluster.admin().run(&["audit"])?.ok()?.stdout;
+        Ok(record.lines().find(|line| line.contains("shortcut")).map(String::from))
+    })?;
+    assert!(line.contains("refused download"), "{line}");
+    Ok(())
+}
+
+#[test]
 fn a_search_shows_no_name_below_a_folder_that_cannot_be_listed() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
     site.shell(

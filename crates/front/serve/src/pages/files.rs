@@ -160,7 +160,9 @@ async fn folder_page(
             (hidden("snapshot", &snapshot))
             @for path in &ticked { (hidden("path", &form::path_value(path))) }
             @if !ticked.is_empty() { p.note { "Selected on earlier pages: " (ticked.len()) "." } }
-            @if files.is_empty() { p.empty { "This folder was empty." } } @else {
+            @if files.is_empty() {
+                p.empty { (if warnings.is_empty() { "This folder was empty." } else { "There are no files to show." }) }
+            } @else {
                 ul.files { @for file in &files { (row(&scope, &snapshot, file, may_restore && is_folder)) } }
             }
             div.actions {

@@ -197,7 +197,10 @@ fn news(scope: &Scope, task: &Task) -> Html {
             }
         }
         @if let Some(undo) = &task.undone_by {
-            p.note.warn { "This has been undone since. " a href=(task_link(scope, undo)) { "See the undo" } }
+            p.note.warn {
+                (if is_undone(scope, task) { "This has been undone since. " } else { "An undo of this has been taken back. " })
+                a href=(task_link(scope, undo)) { "See the undo" }
+            }
         }
         @if progress.state == State::Cancelled && !progress.has_written { p.note.good { "No file was changed." } }
         @if !progress.has_ended() {
@@ -237,6 +240,12 @@ fn news(scope: &Scope, task: &Task) -> Html {
             @if progress.problem_count > progress.problems.len() as u64 { p { "These are only the first " (progress.problems.len()) "." } }
         }
     }
+}
+
+/// Each undo may have been undone in its turn.
+fn is_undone(scope: &Scope, task: &Task) -> bool {
+    let next = |id: &String| scope.caller.server.tasks.get(scope.customer().ok()?, id).ok()?.undone_by;
+    std::iter::successors(task.undone_by.clone(), next).count() % 2 == 1
 }
 
 fn retry_form(scope: &Scope, task: &Task) -> Html {

@@ -42,20 +42,17 @@ impl Scope {
         });
         let party = if is_customer { "customers' downloads" } else { "staff's downloads" };
         let places = (own.transpose()?, places.take(party.into(), DOWNLOADS_AT_ONCE).ok_or_else(busy)?);
-        let (opened, entry) = self.open("download", which, &path).await?;
-        self.ensure_not_stale()?;
-        let file = match entry {
-            None | Some(Entry { kind: Kind::Directory(_), .. }) => None,
-            file @ Some(Entry { kind: Kind::File(_), .. }) => file,
-            Some(_) => return Err(error!(Invalid, "{path} is neither a file nor a folder")),
+        let (opened, entry) = self.open_unrecorded("download", which, &path).await?;
+        let (paths, file) = match self.check_download(&opened, &path, entry).await {
+            Ok(content) => content,
+            Err(error) => {
+                self.record_refusal("download", Some(&opened.snapshot), &path.to_string()).await;
+                return Err(error);
+            }
         };
-        let paths = with_saved_logs(&opened.tree, std::slice::from_ref(&path)).await?;
-        let file = file.filter(|_| paths.len() == 1);
-        let mut name = String::from_utf8_lossy(path.components().last().unwrap_or(b"snapshot")).into_owned();
-        if file.is_none() {
-            self.check_archive(&opened, &paths).await?;
-            name += ".tar";
-        }
+        self.record("download", Some(&opened.snapshot), &path.to_string()).await?;
+        let name = String::from_utf8_lossy(path.components().last().unwrap_or(b"snapshot")).into_owned()
+            + if file.is_none() { ".tar" } else { "" };
         let headers = [
             (header::CONTENT_TYPE, "application/octet-stream".into()),
             (
@@ -82,6 +79,27 @@ impl Scope {
             }
         });
         Ok((headers, length, Body::from_stream(body)).into_response())
+    }
+
+    /// Returns the paths that it has, and their file unless it is an archive.
+    async fn check_download(
+        &self,
+        pinned: &Pinned,
+        path: &SnapshotPath,
+        entry: Option<Entry>,
+    ) -> Result<(Vec<SnapshotPath>, Option<Entry>)> {
+        self.ensure_not_stale()?;
+        let file = match entry {
+            None | Some(Entry { kind: Kind::Directory(_), .. }) => None,
+            file @ Some(Entry { kind: Kind::File(_), .. }) => file,
+            Some(_) => return Err(error!(Invalid, "{path} is neither a file nor a folder")),
+        };
+        let paths = with_saved_logs(&pinned.tree, std::slice::from_ref(path)).await?;
+        let file = file.filter(|_| paths.len() == 1);
+        if file.is_none() {
+            self.check_archive(pinned, &paths).await?;
+        }
+        Ok((paths, file))
     }
 
     async fn check_archive(&self, pinned: &Pinned, paths: &[SnapshotPath]) -> Result<()> {

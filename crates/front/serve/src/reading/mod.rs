@@ -210,15 +210,25 @@ impl Scope {
         which: &Which,
         path: &SnapshotPath,
     ) -> Result<(Opened, Option<Entry>)> {
+        let (opened, entry) = self.open_unrecorded(action, which, path).await?;
+        self.record(action, Some(&opened.snapshot), &path.to_string()).await?;
+        Ok((opened, entry))
+    }
+
+    /// It records only a refusal.
+    async fn open_unrecorded(
+        &self,
+        action: &str,
+        which: &Which,
+        path: &SnapshotPath,
+    ) -> Result<(Opened, Option<Entry>)> {
         let found = self.pin_and_find(which, path).await;
         if is_refusal(&found) {
             let (meant, what) =
                 (self.snapshot_meant(which).await, format!("{path} in {}", escape(&which.snapshot)));
             self.record_refusal(action, meant.as_ref(), &what).await;
         }
-        let (opened, entry) = found?;
-        self.record(action, Some(&opened.snapshot), &path.to_string()).await?;
-        Ok((opened, entry))
+        found
     }
 
     async fn pin_and_find(&self, which: &Which, path: &SnapshotPath) -> Result<(Opened, Option<Entry>)> {
