@@ -157,6 +157,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Reading a saved file at random](random-reads.md)
 - [Reading a thin disk extent by extent](scattered-extents.md)
 - [A customer's restore beside a mass restore](restores-in-a-crowd.md)
+- [Customers' restores during the window](restores-in-the-window.md)
 - [Restores by customers and support](self-service-restores.md)
 - [An undo that knows what the restore did](undo-points.md)
 - [How a check works](check.md)

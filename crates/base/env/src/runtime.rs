@@ -138,7 +138,7 @@ impl Env {
         self.runtime.cores()
     }
 
-    /// Memory that all of the process's backups may borrow while they wait for the nodes: a permit for each free byte, and
+    /// Memory that all of the process's backups and restores may borrow while they wait for the nodes: a permit for each free byte, and
     /// how many there are in all.
     pub fn spare_memory(&self) -> (Arc<Semaphore>, usize) {
         (self.spare_memory.clone(), self.runtime.spare_bytes())

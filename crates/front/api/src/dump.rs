@@ -33,7 +33,7 @@ pub struct Dump {
 impl Dump {
     pub async fn open(call: &Call, Request { which, path }: &Request) -> Result<Self> {
         let mut pinned = which.open(call, Purpose::Browse(std::slice::from_ref(path))).await?;
-        pinned.tree.spool_to(call.cache_dir()).await;
+        pinned.tree.begin_restore(call.cache_dir()).await;
         let path = path.behind(&pinned.links()).unwrap_or_else(|| path.clone());
         let refusal = match pinned.tree.resolve(&path).await.map(|mut entries| entries.pop()) {
             Ok(file @ Some(Entry { kind: Kind::File(_), .. })) => return Ok(Self { pinned, path, file }),

@@ -13,6 +13,7 @@ use cairn_ledger::{
     queries::{ListSnapshots, Only},
 };
 use cairn_mirror::{Address, Mirror};
+use cairn_reader::ChunkReader;
 use cairn_series::{job_name, summary};
 use cairn_snapshot::read::{Candidate, Choice, Latest, Pinned, SnapshotPath, Wanted};
 use cairn_units as units;
@@ -69,7 +70,7 @@ impl Which {
         call: &Call,
         mirror: Option<&Arc<Mirror>>,
         purpose: Purpose<'_>,
-    ) -> Result<SnapshotId> {
+    ) -> Result<(SnapshotId, ChunkReader)> {
         let credential = call.credential()?;
         ensure!(
             self.host.is_some() || !credential.opens_many_hosts(),
@@ -84,7 +85,9 @@ impl Which {
             Purpose::Guest(folder) => (wanted.paths, wanted.is_guest) = (std::slice::from_ref(folder), true),
             Purpose::Compare(series) => wanted.series = self.job.is_none().then_some(series),
         }
-        let Latest { chosen, is_older, others, rivals, fuller, namesake, stopped_copy } = match mirror {
+        wanted.is_for_restore = matches!(purpose, Purpose::Restore(_) | Purpose::Guest(_));
+        let Latest { chosen, is_older, others, rivals, fuller, namesake, stopped_copy, reader } = match mirror
+        {
             None => {
                 call.doubt_list_unless_current().await?;
                 wanted.find(&call.cluster()?, self.host.clone(), |record| credential.keys_for(record)).await?
@@ -173,7 +176,7 @@ impl Which {
                 format!("snapshot {} is incomplete; see `cairn job show {}`", chosen.id, escape(job)),
             );
         }
-        Ok(chosen.id)
+        Ok((chosen.id, reader))
     }
 
     /// Pins the snapshot, and warns of what it lacks. Until [`Pinned::release`] is called, or for a lease after it is
@@ -182,11 +185,12 @@ impl Which {
         let (credential, mut choice) = (call.credential()?, self.choice()?);
         let (mirror, mut host) =
             (mirrors::open_if_named(call, self.mirror.as_ref()).await?, self.host.as_deref());
+        let mut finder = None;
         if choice == Choice::Latest {
-            let id = self.find_latest(call, mirror.as_ref(), purpose).await?;
-            (choice, host) = (id.to_string().parse()?, None);
+            let (id, reader) = self.find_latest(call, mirror.as_ref(), purpose).await?;
+            (choice, host, finder) = (id.to_string().parse()?, None, Some(reader));
         }
-        let pinned = match &mirror {
+        let mut pinned = match &mirror {
             None => {
                 let cluster = call.cluster()?;
                 match choice.find(&cluster.ledger, host.map(Into::into)).await {
@@ -201,6 +205,9 @@ impl Which {
                 Pinned::without_pin(snapshot, mirror.reader(), keys)?
             }
         };
+        if let Some(finder) = finder {
+            pinned.tree.reader = pinned.tree.reader.going_on_from(&finder);
+        }
         match purpose {
             Purpose::Browse(paths) | Purpose::Restore(paths) => warn_of_flaws(call, &pinned, paths),
             Purpose::Guest(folder) => warn_of_flaws(call, &pinned, std::slice::from_ref(folder)),

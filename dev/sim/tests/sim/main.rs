@@ -27,6 +27,7 @@ mod recovered_state;
 mod recovery;
 mod regressions;
 mod restarts;
+mod restoring;
 mod reuse;
 mod salvage;
 mod seats;

@@ -5,6 +5,7 @@
 //! A client accepts "present" only from an index server that has applied the client's epoch or a later one.
 
 mod claims;
+mod hurry;
 mod patience;
 mod relays;
 mod routing;

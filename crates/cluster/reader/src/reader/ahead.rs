@@ -12,6 +12,7 @@ use futures::{
 
 use super::{
     ChunkReader, Source,
+    loan::Loan,
     schedule::Schedule,
     spool::Spool,
     visits::{Visited, Visitor},
@@ -44,6 +45,8 @@ struct ReadAhead<T> {
     visitor: Visitor,
     located: BoxStream<'static, Result<Located<T>>>,
     schedule: Schedule<T>,
+    /// `None` for a mirror.
+    loan: Option<Loan>,
     visits: FuturesUnordered<cairn_env::Task<Visited>>,
     /// It is given once the batches before it have been.
     failure: Option<Error>,
@@ -111,8 +114,10 @@ impl ChunkReader {
     ) -> BoxStream<'static, Result<(T, Vec<Result<Bytes>>)>> {
         // The walk that yields the batches mustn't queue behind a window of their content.
         let reader = Self { in_flight: Self::over(self.shared.clone()).in_flight, ..self.clone() };
+        let loan = Loan::new(self.env());
         let ahead = ReadAhead {
-            visitor: Visitor::new(reader, self.window_bytes() as u32 / 4),
+            visitor: Visitor::new(reader, self.window_bytes() as u32 / 4, loan.free.clone()),
+            loan: matches!(self.shared.source, Source::Cluster(_)).then_some(loan),
             located,
             schedule: Schedule::new(self.window_bytes()),
             visits: FuturesUnordered::new(),
@@ -142,7 +147,7 @@ impl ChunkReader {
 
 impl<T: Wants> ReadAhead<T> {
     async fn next(&mut self) -> Result<Option<(T, Vec<Result<Bytes>>)>> {
-        let mut may_be_ready = true;
+        let (mut may_be_ready, mut is_waiting) = (true, false);
         loop {
             while let Some(visit) = self.schedule.next_visit(self.visitor.spool_capacity()) {
                 self.visits.push(self.visitor.start(visit));
@@ -151,13 +156,14 @@ impl<T: Wants> ReadAhead<T> {
             tokio::select! {
                 biased;
                 next = self.located.next(), if self.schedule.wants_batches() => self.take(next),
-                Some((slots, stored)) = self.visits.next() => self.schedule.fill(&slots, stored?),
+                Some(visited) = self.visits.next() => self.fill(visited, is_waiting)?,
                 () = async {}, if may_be_ready => {
                     may_be_ready = false;
                     match self.schedule.pop() {
-                        None => continue,
+                        None => is_waiting = true,
                         popped => return Ok(popped),
                     }
+                    continue;
                 }
                 else => {
                     assert!(self.schedule.is_empty(), "a batch waits for chunks that nobody reads");
@@ -166,6 +172,22 @@ impl<T: Wants> ReadAhead<T> {
             }
             may_be_ready = true;
         }
+    }
+
+    /// Only a read that waits for the nodes gains by asking them for more.
+    fn fill(
+        &mut self,
+        Visited { slots, stored, fetched_bytes, took }: Visited,
+        was_awaited: bool,
+    ) -> Result<()> {
+        self.schedule.fill(&slots, stored?);
+        if let Some(loan) = self.loan.as_mut().filter(|_| was_awaited)
+            && let more @ 1.. = loan.note_awaited(fetched_bytes as usize, took)
+        {
+            self.visitor.widen(more);
+            self.schedule.borrow_from(&loan.free);
+        }
+        Ok(())
     }
 
     fn take(&mut self, next: Option<Result<Located<T>>>) {

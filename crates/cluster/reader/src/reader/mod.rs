@@ -1,8 +1,10 @@
 //! Reading chunks by name, wherever they lie now.
 
 mod ahead;
+mod loan;
 mod plan;
 mod schedule;
+mod shortcuts;
 mod source;
 mod spool;
 #[cfg(test)]
@@ -66,6 +68,7 @@ pub struct ChunkReader {
     outage: Arc<Mutex<Outage>>,
     /// See [`Self::patient_with_each_read`].
     waits_anew: bool,
+    shortcuts: shortcuts::Shortcuts,
 }
 
 struct Shared {
@@ -184,7 +187,14 @@ impl ChunkReader {
     fn over(shared: Arc<Shared>) -> Self {
         let (in_flight, outage) =
             (Semaphore::new(IN_FLIGHT_BYTES as usize), Mutex::new(Outage::new(shared.patience)));
-        Self { shared, in_flight: in_flight.into(), spool: None, outage: outage.into(), waits_anew: false }
+        Self {
+            shared,
+            in_flight: in_flight.into(),
+            spool: None,
+            outage: outage.into(),
+            waits_anew: false,
+            shortcuts: Arc::default(),
+        }
     }
 
     /// The same reader, for a mount or an export. It outlives outages, so a read that has waited in vain takes nothing from the next.
@@ -281,7 +291,9 @@ impl ChunkReader {
             && let Some(excerpts) = cluster.ledger.excerpts()
         {
             for (number, search) in searches.iter_mut().enumerate() {
-                search.outcome = excerpts.trees.get(&search.id).map(|stored| open(number, stored.clone()));
+                if let Some(stored) = excerpts.trees.get(&search.id).filter(|_| search.is_open()) {
+                    search.outcome = Some(open(number, stored.clone()));
+                }
             }
         }
         let (mut has_refreshed, mut has_waited) = (false, false);
@@ -425,6 +437,9 @@ impl ChunkReader {
         }
         let position = self.position();
         match &self.shared.source {
+            Source::Cluster(cluster) if self.is_in_a_hurry() => {
+                self.patiently(|| cluster.index.locate_in_a_hurry(position, ids)).await
+            }
             Source::Cluster(cluster) => self.patiently(|| cluster.index.locate(position, ids)).await,
             Source::Other(source) => self.patiently(|| source.locate(ids)).await,
         }

@@ -7,11 +7,17 @@
 //! What is wanted of the pack beyond the window is fetched by the same read, if the spool has room for it. Later visits
 //! then find it there.
 
-use std::collections::{BTreeMap, VecDeque, hash_map};
+use std::{
+    collections::{BTreeMap, VecDeque, hash_map},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cairn_core::{ChunkId, ObjectId, Place, Result};
 use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+
+use super::loan::Claim;
 
 /// The batches that are known and haven't left take this share of a window's memory, besides the window. At 16 MiB
 /// that is some 4 GB of large files, or 25,000 small ones.
@@ -97,6 +103,8 @@ pub struct Schedule<T> {
     needs_spool: bool,
     /// The part of the window's memory that whoever makes the batches is using.
     lent_bytes: u64,
+    /// For what it holds beyond the window. `None` while the nodes are prompt.
+    borrowed: Option<Claim>,
 }
 
 impl<T> Schedule<T> {
@@ -119,6 +127,7 @@ impl<T> Schedule<T> {
             spooled_bytes: 0,
             needs_spool: false,
             lent_bytes: 0,
+            borrowed: None,
         }
     }
 
@@ -145,6 +154,11 @@ impl<T> Schedule<T> {
     /// Makes do with less, but with at least a quarter of the window, until the next call.
     pub fn lend(&mut self, bytes: u64) {
         self.lent_bytes = bytes.min(self.window_bytes / 4 * 3);
+    }
+
+    /// Has visits begin as soon as there is memory for them, in the window or else in `pool`.
+    pub fn borrow_from(&mut self, pool: &Arc<Semaphore>) {
+        self.borrowed.get_or_insert_with(|| Claim::on(pool.clone()));
     }
 
     /// No more batches will come.
@@ -194,7 +208,7 @@ impl<T> Schedule<T> {
         let lead = self.slots[&first].batch - self.front;
         // With only one window known, the first visits would know of no leftovers.
         let knows_enough = self.end - start >= 2 * self.window_bytes || !self.wants_batches();
-        if lead >= LEAD_BATCHES || !knows_enough {
+        if (lead >= LEAD_BATCHES && self.borrowed.is_none()) || !knows_enough {
             return None;
         }
         // Chunks on their way to the spool take memory too, so while it is in use, only half a window stays in memory.
@@ -211,9 +225,10 @@ impl<T> Schedule<T> {
         }
         let bytes = |slot: &u64| self.slots[slot].bytes();
         let near_bytes: u64 = unread.range(..near).map(bytes).sum();
-        if self.held_bytes - self.leftover_bytes + near_bytes > reach.min(self.window_bytes - self.lent_bytes)
-            && lead > 0
-        {
+        let own_bytes = reach.min(self.window_bytes - self.lent_bytes);
+        let excess_bytes = (self.held_bytes - self.leftover_bytes + near_bytes).saturating_sub(own_bytes);
+        let fits = self.borrowed.as_mut().map_or(excess_bytes == 0, |it| it.resize(excess_bytes as usize));
+        if !fits && lead > 0 {
             return None;
         }
         // A visit that the spool can serve alone takes nothing more, as that would cost the nodes a read.

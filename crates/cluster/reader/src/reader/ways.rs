@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use cairn_core::Result;
 use cairn_format::{
     chunk::{Chunk, ChunkRef},
@@ -25,7 +26,9 @@ impl ChunkReader {
         if let Some(chunk) = known {
             return Ok(chunk);
         }
-        let chunk = self.read_one(keys, reference).await?;
+        let opener = *keys;
+        let open = move |_, stored: Bytes| Chunk::open(&opener, &reference, &stored);
+        let chunk = self.read_trees(&[reference.id], open).await?.remove(0)?;
         let mut ways = self.shared.ways.lock();
         ways.push_back((*keys, chunk.clone()));
         let size = |(_, chunk): &(HostKeys, Chunk)| chunk.content.len() + size_of_val(&chunk.children[..]);

@@ -59,7 +59,7 @@ pub async fn restore(call: &Call, request: &Request, watcher: impl Watcher) -> R
     let request = &followed
         .map_or_else(|| request.clone(), |(which, guest)| Request { which, guest, ..request.clone() });
     let mut pinned = request.which.open(call, Purpose::Guest(&request.guest)).await?;
-    pinned.tree.spool_to(call.cache_dir()).await;
+    pinned.tree.begin_restore(call.cache_dir()).await;
     let restored = restore_pinned(call, request, &pinned, watcher).await;
     pinned.release().await;
     restored

@@ -115,7 +115,7 @@ pub async fn restore(call: &Call, request: &Request, watcher: impl Watcher) -> R
     let (chosen, excluded) =
         (request.chosen()?, Patterns::protecting(&request.excludes, &request.exclude_files, request.delete)?);
     let mut pinned = request.which.open(call, Purpose::Restore(&chosen)).await?;
-    pinned.tree.spool_to(call.cache_dir()).await;
+    pinned.tree.begin_restore(call.cache_dir()).await;
     let restored = restore_pinned(call, request, &pinned, &chosen, excluded, watcher).await;
     pinned.release().await;
     restored

@@ -17,7 +17,11 @@ use cairn_format::{
     tree::{Entry, Kind},
 };
 use cairn_source::{filter::Filter, selection::names_a_descriptor};
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt,
+    future::{try_join, try_join_all},
+    stream,
+};
 
 use super::{Depth, SnapshotPath, Step, Tree, Walk, coverage::links_of, diff::lacks_any};
 
@@ -29,6 +33,8 @@ pub struct Wanted<'a> {
     pub paths: &'a [SnapshotPath],
     /// The path is a guest's folder, so a folder of the host's own with that name is only the second choice.
     pub is_guest: bool,
+    /// A restore follows, which will walk the same trees.
+    pub is_for_restore: bool,
     pub job: Option<&'a str>,
     pub series: Option<SourceId>,
     /// Only a snapshot whose backup began at or before this time.
@@ -74,6 +80,8 @@ pub struct Latest {
     pub stopped_copy: Option<SnapshotId>,
     /// Each of several paths that is an empty folder in the chosen one, with the newest snapshot that has files there.
     pub fuller: Vec<(SnapshotPath, SnapshotId)>,
+    /// See [`ChunkReader::going_on_from`].
+    pub reader: ChunkReader,
 }
 
 /// How well a snapshot that has all the paths suits them. The first field counts most.
@@ -138,10 +146,13 @@ impl Wanted<'_> {
         keys_of: impl Fn(&SnapshotRecord) -> Result<HostKeys>,
     ) -> Result<Latest> {
         let listed = cluster.ledger.snapshots(host.clone(), SnapshotId(0)..=SnapshotId(u64::MAX)).await?;
-        let reader = ChunkReader::for_a_command(
-            cluster,
-            cluster.ledger.ask(cairn_ledger::queries::GetPosition).await?,
-        );
+        // A restore needs the map, and shouldn't wait for the leader once more.
+        let map = async { if self.is_for_restore { cluster.ledger.map().await.map(drop) } else { Ok(()) } };
+        let (position, ()) = try_join(cluster.ledger.ask(cairn_ledger::queries::GetPosition), map).await?;
+        let reader = ChunkReader::for_a_command(cluster, position);
+        if self.is_for_restore {
+            reader.begin_restore();
+        }
         self.find_among(listed.into_iter().map(|(snapshot, _)| snapshot).collect(), reader, host, keys_of)
             .await
     }
@@ -309,7 +320,7 @@ impl Wanted<'_> {
                 }
             }
         }
-        Ok(Latest { is_older, namesake, stopped_copy, others, rivals, fuller, chosen })
+        Ok(Latest { is_older, namesake, stopped_copy, others, rivals, fuller, chosen, reader })
     }
 
     /// Whether `other` saved some of the paths, and is larger than `chosen` or comes from another machine.

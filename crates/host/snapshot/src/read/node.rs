@@ -98,7 +98,7 @@ pub async fn read_nodes<T: Send + 'static>(
         })
     };
     let (mut answers, mut amended) = (Vec::new(), Vec::new());
-    for (number, read) in reader.read_with(&ids, open).await?.into_iter().enumerate() {
+    for (number, read) in reader.read_trees(&ids, open).await?.into_iter().enumerate() {
         answers.push(read.map(|read| match read {
             Read::Done(answer) => answer,
             Read::NeedsBase(keys, leaf) => {
@@ -117,7 +117,7 @@ pub async fn read_nodes<T: Send + 'static>(
         let entries = || leaf.apply(&Chunk::open(keys, &leaf.base(), &stored)?);
         wanted(*number).then(|| Ok(take(leaf.node(), Listed::Entries(entries()?)))).transpose()
     };
-    for (number, answer) in numbers.into_iter().zip(reader.read_with(&bases, apply).await?) {
+    for (number, answer) in numbers.into_iter().zip(reader.read_trees(&bases, apply).await?) {
         answers[number] = answer;
     }
     Ok(answers)

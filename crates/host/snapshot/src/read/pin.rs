@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use super::{SnapshotPath, Tree};
 
 const ID_DIGITS: usize = 16;
+/// A credential names the oldest nodes first, and the voters are usually among those.
+const LIKELY_LEADERS: usize = 5;
 
 /// A snapshot as a user names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +102,15 @@ impl Pinned {
         id: SnapshotId,
         keys_of: impl FnOnce(&SnapshotRecord) -> Result<HostKeys>,
     ) -> Result<Self> {
+        // The first node that is asked may well name another of these as the leader.
+        if cluster.ledger.known_leader().is_none() {
+            cluster
+                .ledger
+                .seeds()
+                .iter()
+                .take(LIKELY_LEADERS)
+                .for_each(|seed| cluster.env.network().prepare(seed, 0));
+        }
         let lease = Lease::open(&cluster.ledger, Role::Reader { snapshot: Some(id) }).await?;
         let answer = lease.opened().parent.as_ref().map(|parent| &parent.snapshot);
         if let Some(Err(lie)) = answer.map(|snapshot| snapshot.check_answers(&(id..=id), None)) {

@@ -11,9 +11,10 @@ use super::Tree;
 const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 impl Tree {
-    /// Lets restores and archives spool to `folder`, which spares the nodes many seeks for an aged snapshot. They do
-    /// without if that would take memory, or if a limit on the size of files could end the process.
-    pub async fn spool_to(&mut self, folder: PathBuf) {
+    /// Prepares for a restore or an archive. It may spool to `folder`, which spares the nodes many seeks for an aged snapshot.
+    /// It does without if that would take memory, or if a limit on the size of files could end the process.
+    pub async fn begin_restore(&mut self, folder: PathBuf) {
+        self.reader.begin_restore();
         let open = move || {
             let disk = OsDisk::at(&folder).ok()?;
             let is_on_disk = !IN_MEMORY.contains(&(rustix::fs::statfs(&folder).ok()?.f_type as u32));
