@@ -90,6 +90,8 @@ pub fn is_listening(server: &Path) -> bool {
 /// `ends` lead to the backup and to QEMU. `is_open` lives until QEMU hangs up.
 fn join(ends: Arc<(UnixStream, UnixStream)>, is_open: mpsc::Sender<()>) -> io::Result<()> {
     let carry = move || {
+        // QEMU stands still once its socket is full, which takes a millisecond.
+        cairn_sys::ask_for_short_slices();
         let (backup, qemu) = &*ends;
         let _ = Pump::new(backup, qemu).and_then(|mut pump| {
             // A connection that is reset has hung up too.

@@ -203,7 +203,11 @@ impl DiskPass<'_> {
                 sum.iter_mut().for_each(|sum| batch.sum_marked(sum));
                 sender.send(batch).ok().map(|()| buffers.try_recv().unwrap_or_default())
             };
-            let scanning = thread::Builder::new().spawn_scoped(scope, move || scan.run(pass_on))?;
+            let scanning = thread::Builder::new().spawn_scoped(scope, move || {
+                // The server has nothing to do between two batches.
+                cairn_sys::ask_for_short_slices();
+                scan.run(pass_on)
+            })?;
             let built = self.build(batches, &give_back, report);
             // Either failure ends the batches early, and then the image lacks changes.
             scanning.join().expect("the scan doesn't panic")?;
