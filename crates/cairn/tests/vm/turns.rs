@@ -1,19 +1,19 @@
-//! Guests that a run leaves without their turn are reported, and get it in the next.
+//! How the guests of a job take turns. Those that a run leaves without theirs are reported, and get it in the next.
 
-use std::fs;
+use std::{fs, time::Instant};
 
 use anyhow::Result;
 use cairn_lab::harness::{Process, Signal, signal, wait_for};
 
 use crate::{
     hypervisors::run_job,
-    rig::{HELD, Rig},
+    rig::{HELD, MIB, Rig, bytes_read},
 };
 
 #[test]
-fn guests_that_two_others_kept_waiting_are_reported_and_get_a_lane_next_time() -> Result<()> {
+fn guests_that_three_others_kept_waiting_are_reported_and_get_a_lane_next_time() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
-    let (names, hooks) = (["db1", "db2", "web"], rig.cluster.hooks());
+    let (names, hooks) = (["db1", "db2", "db3", "web"], rig.cluster.hooks());
     let lines = format!("guests = '{}/*.qmp'", rig.folder.display());
     let mut guests = Vec::new();
     for name in names {
@@ -23,17 +23,17 @@ fn guests_that_two_others_kept_waiting_are_reported_and_get_a_lane_next_time() -
         assert_eq!(run_job(&rig, &format!("{lines}\nskip = {others:?}"))?.0, Some(0));
     }
     fs::write(rig.folder.join("jobs.toml"), rig.sh("grep -v ^skip jobs.toml")?)?;
-    // Stops a run while its first two guests are held, and returns those.
+    // Stops a run while its first three guests are held, and returns those.
     let stopped_run = || {
         hooks.arm_for_all(HELD)?;
         let mut command = rig.host.command(&["run", "--jobs=jobs.toml", "--state-dir=state"]);
         let run = Process::start(command.current_dir(&rig.folder))?;
-        let held = wait_for("two guests to be held", || {
+        let held = wait_for("three guests to be held", || {
             let mut held = Vec::new();
             for (name, guest) in names.into_iter().zip(&guests) {
                 held.extend((!guest.is_released()?).then_some(name));
             }
-            Ok((held.len() == 2).then_some(held))
+            Ok((held.len() == 3).then_some(held))
         });
         signal(run.pid(), Signal::TERM);
         // Until the hook is released, only the signal can make the run let go of them.
@@ -49,9 +49,28 @@ fn guests_that_two_others_kept_waiting_are_reported_and_get_a_lane_next_time() -
     };
     let is_reported =
         || anyhow::Ok(rig.host.json(&["job", "list", "--troubled"])?.to_string().contains("list-of-guests"));
-    assert_eq!(stopped_run()?, ["db1", "db2"]);
+    assert_eq!(stopped_run()?, ["db1", "db2", "db3"]);
     assert!(is_reported()?);
     assert!(stopped_run()?.contains(&"web"));
     assert_eq!((run_job(&rig, &lines)?.0, is_reported()?), (Some(0), false));
+    Ok(())
+}
+
+#[test]
+fn guests_that_are_read_side_by_side_keep_to_one_limit() -> Result<()> {
+    const BYTES_A_SECOND: u64 = 4 * MIB;
+    let Some(rig) = Rig::start()? else { return Ok(()) };
+    let boot = |name: &&str| {
+        rig.image(&format!("{name}.qcow2"))?;
+        rig.boot(name, &[&format!("{name}.qcow2")], &[])
+    };
+    let _guests = ["a", "b", "c"].iter().map(boot).collect::<Result<Vec<_>>>()?;
+    let lines = format!("guests = '{}/*.qmp'\noptions = ['--limit-read=4MiB']", rig.folder.display());
+    let began = Instant::now();
+    let (code, guests) = run_job(&rig, &lines)?;
+    let bytes = guests.values().map(|guest| bytes_read(&guest["backup"])).sum::<u64>();
+    assert_eq!((code, bytes), (Some(0), 24 * MIB));
+    // A slow machine only makes it longer.
+    assert!(began.elapsed().as_secs() + 1 >= bytes / BYTES_A_SECOND, "{:?}", began.elapsed());
     Ok(())
 }

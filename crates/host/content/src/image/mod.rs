@@ -57,7 +57,7 @@ pub use self::{
     place::Whereabouts,
     report::{DiskReport, Reason},
 };
-use crate::{report::Flaw, stages::Stages, totals::Finder};
+use crate::{read::Tab, report::Flaw, stages::Stages, totals::Finder};
 
 /// Every node keeps a snapshot's record in memory.
 const MAX_NOTE_BYTES: usize = 1024;
@@ -97,6 +97,10 @@ pub trait Disks: Send + Sync {
     /// Whether other backups wait for this one, so that its time counts for more than a few of its bytes.
     fn is_hurried(&self) -> bool {
         false
+    }
+    /// Of the backups that share the limit on reading with this one.
+    fn tab(&self) -> Tab {
+        Tab::default()
     }
     /// Is called once the nodes have all of a pass's chunks, and only the commit is left.
     fn note_stored(&self) {}
@@ -250,6 +254,7 @@ impl Images {
     /// Returns the entries of `folder`, sorted by name.
     pub fn save<'a>(&self, stages: &'a Stages<'a>, folder: &Path) -> Result<Vec<(Vec<u8>, Kind)>> {
         let outset = std::mem::take(&mut *self.outset.lock());
+        stages.reader.pace.share(self.disks.tab());
         let noted = outset
             .parent
             .iter()

@@ -21,7 +21,7 @@ mod unchanged;
 pub use self::{
     file::{OpenFile, Part},
     heads::HEAD_BYTES,
-    pace::Pace,
+    pace::{Pace, Tab},
     pipe::Pipes,
     reader::{Limits, Reader, Wanted},
 };

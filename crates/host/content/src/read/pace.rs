@@ -2,7 +2,10 @@
 
 use std::{
     io::{self, Read},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -16,17 +19,42 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// Time in which nothing was read is made up for only this far.
 const MOST_CREDIT: Duration = Duration::from_millis(200);
 
+/// When all that has been read so far will be paid for. Backups that share one share their limit, however many of them read.
+#[derive(Clone)]
+pub struct Tab(Arc<Mutex<Instant>>);
+
+impl Default for Tab {
+    fn default() -> Self {
+        Self(Mutex::new(Instant::now()).into())
+    }
+}
+
+impl Tab {
+    /// Returns when this much more will be paid for.
+    fn charge(&self, time: Duration) -> Instant {
+        let mut paid_at = self.0.lock();
+        *paid_at =
+            Instant::now().checked_sub(MOST_CREDIT).map_or(*paid_at, |early| early.max(*paid_at)) + time;
+        *paid_at
+    }
+}
+
 pub struct Pace<'a> {
     bytes_per_second: Option<u64>,
-    /// When all that has been read so far will be paid for.
-    paid_at: Mutex<Instant>,
+    own: Tab,
+    shared: OnceLock<Tab>,
     free_bytes: AtomicU64,
     report: &'a Report<'a>,
 }
 
 impl<'a> Pace<'a> {
     pub fn new(bytes_per_second: Option<u64>, report: &'a Report<'a>) -> Self {
-        Self { bytes_per_second, paid_at: Mutex::new(Instant::now()), free_bytes: 0.into(), report }
+        Self { bytes_per_second, own: Tab::default(), shared: OnceLock::new(), free_bytes: 0.into(), report }
+    }
+
+    /// Puts all further reading on `tab`. Only the first call counts.
+    pub fn share(&self, tab: Tab) {
+        self.shared.get_or_init(|| tab);
     }
 
     pub fn is_limited(&self) -> bool {
@@ -47,11 +75,8 @@ impl<'a> Pace<'a> {
         let spend = |free: u64| Some(free.saturating_sub(bytes as u64));
         let bytes =
             (bytes as u64).saturating_sub(self.free_bytes.fetch_update(Relaxed, Relaxed, spend).unwrap_or(0));
-        let mut paid_at = self.paid_at.lock();
-        *paid_at = Instant::now().checked_sub(MOST_CREDIT).map_or(*paid_at, |early| early.max(*paid_at));
-        *paid_at += Duration::from_secs_f64(bytes as f64 / rate as f64);
-        let due = *paid_at;
-        drop(paid_at);
+        let tab = self.shared.get().unwrap_or(&self.own);
+        let due = tab.charge(Duration::from_secs_f64(bytes as f64 / rate as f64));
         let _waiting = self.report.observer.counters().gauges.for_limit.join();
         while let Some(wait) =
             due.checked_duration_since(Instant::now()).filter(|_| !self.report.is_stopped())
@@ -80,6 +105,6 @@ fn waived_bytes_put_off_no_reading() {
     pace.waive(1000);
     let before = Instant::now();
     pace.pay(1000);
-    assert!(*pace.paid_at.lock() <= before.max(Instant::now() - MOST_CREDIT));
+    assert!(*pace.own.0.lock() <= before.max(Instant::now() - MOST_CREDIT));
     assert_eq!(pace.free_bytes.load(Relaxed), 0);
 }

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Instant};
 
-use cairn_content::image::{Address, Disk, Disks, Errand, Moment, Whereabouts};
+use cairn_content::{
+    image::{Address, Disk, Disks, Errand, Moment, Whereabouts},
+    read::Tab,
+};
 use cairn_core::Result;
 use cairn_env::Env;
 use cairn_guests::{Export, Keeper, Order};
@@ -18,6 +21,7 @@ pub struct Duty {
     pub errand: Errand,
     pub is_hurried: bool,
     pub lane: Lane,
+    pub tab: Tab,
     pub committed: Mutex<Option<Instant>>,
 }
 
@@ -89,6 +93,10 @@ impl Disks for GuestsDisks {
 
     fn is_hurried(&self) -> bool {
         self.duty.is_hurried
+    }
+
+    fn tab(&self) -> Tab {
+        self.duty.tab.clone()
     }
 
     fn note_stored(&self) {

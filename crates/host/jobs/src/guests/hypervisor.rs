@@ -8,7 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cairn_content::image::{Errand, Reason};
+use cairn_content::{
+    image::{Errand, Reason},
+    read::Tab,
+};
 use cairn_core::{Context, Error, ErrorCode, Result, error};
 use cairn_guests::Guest;
 use cairn_series::GuestSeries;
@@ -18,7 +21,7 @@ use jiff::Timestamp;
 use super::{
     GuestOutcome, Guests, Holding,
     disks::Duty,
-    lanes::{AT_ONCE, Lanes, READING},
+    lanes::{AT_ONCE, Lanes},
     listing::list,
     queue::Standing,
 };
@@ -29,6 +32,9 @@ use crate::{
     shares::{Note, end_of_share, side_by_side},
     stop_at, unlisted,
 };
+
+/// More guests than a host's two cores must wait for each other.
+const MOST_UNHURRIED: usize = 2;
 
 /// One run of the job.
 struct Window<'a> {
@@ -41,6 +47,8 @@ struct Window<'a> {
     notes: Vec<Note>,
     needs: Vec<f64>,
     lanes: Lanes,
+    /// All guests share the limit on reading.
+    tab: Tab,
     began: Instant,
     stop: &'a Stop,
 }
@@ -78,13 +86,13 @@ impl Runner<'_> {
             Ok(found) => found,
             Err(cause) => return Outcome::of(job.label().into(), Err(run.note(cause).await)),
         };
-        let share = |limit: Option<u64>| limit.map(|all| all.div_ceil(found.len().clamp(1, READING) as u64));
         let given = job.options.clone();
         let spare = self.connection.ledger().ok().map(|ledger| ledger.env().spare_memory());
         let lanes = Lanes::new(found.len(), given.limit_upload.is_some(), spare);
         let options = Options {
-            limit_read: share(given.limit_read),
-            limit_upload: share(given.limit_upload),
+            limit_upload: given
+                .limit_upload
+                .map(|all| all.div_ceil(found.len().clamp(1, lanes.reading) as u64)),
             // Their lines of progress would overwrite each other.
             verbosity: if given.verbosity == Verbosity::Normal { Verbosity::Quiet } else { given.verbosity },
             ..given
@@ -92,7 +100,8 @@ impl Runner<'_> {
         let notes = Vec::from_iter(found.iter().map(|(guest, _)| Note::of(self, job, Some(&guest.name))));
         let needs = notes.iter().map(|note| note.read().need(Timestamp::now())).collect();
         let (each, numbers) = (Job { options, ..job.clone() }, futures::stream::iter(0..found.len()));
-        let window = &Window { runner: self, each, guests, found, notes, needs, lanes, began, stop };
+        let tab = Tab::default();
+        let window = &Window { runner: self, each, guests, found, notes, needs, lanes, tab, began, stop };
         let turns: Vec<_> =
             numbers.map(|number| window.save(number)).buffer_unordered(AT_ONCE).collect().await;
         let all_took = began.elapsed();
@@ -143,12 +152,13 @@ impl Window<'_> {
         // A job without time to spare would never come to the checks.
         let checks_later = !each.options.dry_run && each.options.share_ends.is_none_or(|end| end > now());
         let duty = self.enter(if checks_later { Errand::SaveFirst } else { Errand::Save }).await;
-        let (began, waiting) = (now(), self.needs.get(READING.max(number + 1)..).unwrap_or_default());
-        let need = side_by_side(waiting, READING);
+        let (began, waiting) =
+            (now(), self.needs.get(self.lanes.reading.max(number + 1)..).unwrap_or_default());
+        let need = side_by_side(waiting, self.lanes.reading);
         each.options.share_ends = each.options.share_ends.and_then(|end| end_of_share(end, [(need, end)]));
         let (record, clock) = (self.notes[number].read(), Instant::now());
         let (standing, time) = (record.standing, cairn_core::Timestamp(began.as_millisecond().max(0) as u64));
-        if number < READING {
+        if number < self.lanes.reading {
             // This stands if the run is killed.
             self.notes[number].write(&record.clone().with(standing.after_failure(time, true, true)));
         }
@@ -172,7 +182,7 @@ impl Window<'_> {
             let (note, took_most) = (&self.notes[turn.number], turn.took * 2 > all_took);
             note.write(&note.read().with(turn.standing.after_failure(
                 turn.began,
-                turn.number < READING,
+                turn.number < self.lanes.reading,
                 took_most,
             )));
         }
@@ -234,7 +244,8 @@ impl Window<'_> {
     async fn enter(&self, errand: Errand) -> Arc<Duty> {
         let duty = Duty {
             errand,
-            is_hurried: self.found.len() > READING,
+            is_hurried: self.found.len() > MOST_UNHURRIED,
+            tab: self.tab.clone(),
             lane: self.lanes.lane(),
             ..Duty::default()
         };
