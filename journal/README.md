@@ -139,6 +139,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Sweeping a chunk when its own time is up](sweeping-by-age.md)
 - [The largest hypervisor's window](guests-window.md)
 - [Where a hypervisor's processor time goes](guests-processor-time.md)
+- [Three guests at a time](three-lanes.md)
 - [A pool of 10,000 guests](large-pools.md)
 - [A plug-in for Proxmox VE](proxmox.md)
 - [RBD snapshots as bitmaps](ceph.md)
