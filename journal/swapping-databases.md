@@ -29,7 +29,7 @@ These were judged from SQLite's documented behaviour, and only the chosen one wa
 ## What is left
 
 - A file system without symlinks gets the old order, in which no database lies beside another's log, but may lack its own.
-- Where the target had no such database, its files are added one by one. A restore sees the names in order, and would have to hold back every file that may be a database.
+- Where the target had no such database, its files are added one by one, [and the database last](bugs/killed-restore-adds-database-without-log.md) unless it is encrypted.
 - On a share, a program that has the database open can't be seen.
 
 ## Who may destroy

@@ -99,6 +99,22 @@ fn find<'a>(all: &BTreeMap<Vec<u8>, Database>, name: &'a [u8]) -> Option<(&'a [u
 }
 
 impl Databases {
+    /// For a database that the target may lack, and that is known only now, by its bytes. It gets its name after its logs, so
+    /// that no kill leaves one that opens without their rows.
+    pub fn await_logs(&self, Destination { folder, entry, .. }: &Destination) {
+        if !folder.is_entered() {
+            return;
+        }
+        let mut open = self.open.lock();
+        let all = open.entry(Arc::as_ptr(folder).addr()).or_default();
+        if find(all, &entry.name).is_none() {
+            let part =
+                Part { saved_time: entry.mtime, saved_bytes: entry.size(), seen: None, fate: Fate::Pending };
+            let met = all.entry(entry.name.to_vec()).or_default();
+            (met.parts[0], met.is_saved) = (Some(part), true);
+        }
+    }
+
     /// Gives the fate back if the name is no part of a database.
     pub fn note(&self, folder: &Arc<Place>, name: &[u8], fate: Fate) -> Option<Fate> {
         let mut fate = Some(fate);
@@ -241,7 +257,7 @@ impl Worker<'_> {
             None => !is_saved && (is_there(folder, name) || is_encrypted()),
         };
         if !is_one_file {
-            return self.give_names(folder, names.iter().zip(parts));
+            return self.give_names(folder, names.iter().zip(parts).rev());
         }
         let found = sqlite::look_at(folder.as_fd(), name).map_err(io::Error::from)?;
         let mut live = found;

@@ -55,6 +55,12 @@ impl Filling {
         filling
     }
 
+    /// The first bytes of the file, or none if this stretch doesn't have them.
+    pub fn head(&self) -> &[u8] {
+        let first = self.runs.first().filter(|(offset, _)| *offset == 0);
+        first.and_then(|(_, run)| run.first()).map_or(&[], |bytes| bytes)
+    }
+
     /// `run_end` is where the last run ends.
     fn add(&mut self, offset: u64, bytes: Bytes, run_end: &mut Option<u64>) {
         if bytes.is_empty() {

@@ -89,14 +89,14 @@ pub struct Held {
 }
 
 /// Whether [`Held`] can describe the write. Its other names would wait for a file that has several, and the drafts
-/// of a database for its last part.
+/// of a database for its last part, or its logs.
 pub fn may_hold(write: &Write) -> bool {
     let is_plain = |piece: &Piece| {
         matches!(piece, Piece::Hole(_)) || piece.region().is_some_and(|region| region.extent().is_some())
     };
     let entered = write.destination().folder.entered.get();
     entered.is_none_or(|folder| !folder.has_databases.load(Relaxed))
-        && matches!(write, Write::Whole(Destination { original: None, is_named: false, is_part: false, .. }, pieces) if pieces.iter().all(is_plain))
+        && matches!(write, Write::Whole(Destination { original: None, is_named: false, is_part: false, has_database: false, .. }, pieces) if pieces.iter().all(is_plain))
 }
 
 impl Held {

@@ -290,7 +290,7 @@ impl<'a> Worker<'a> {
         }
         let mut gather = |this: &mut Self, destination: &Destination, start, pieces: Vec<Piece>| {
             let mut old = None;
-            Filling::gather(start, pieces, |offset, region: &Region, is_present| {
+            let filling = Filling::gather(start, pieces, |offset, region: &Region, is_present| {
                 let may_read = this.tools.overwrite != Overwrite::Always;
                 let mut from_old = || {
                     old.get_or_insert_with(|| this.old(destination)).as_ref()?.bytes_of(keys, offset, region)
@@ -303,7 +303,11 @@ impl<'a> Worker<'a> {
                 region
                     .bytes(keys, &mut chunks)
                     .or_else(|error| may_read.then(from_old).flatten().ok_or(error))
-            })
+            });
+            if sqlite::has_header(0, filling.head()) {
+                this.tools.databases.await_logs(destination);
+            }
+            filling
         };
         writes.into_iter().try_for_each(|write| match write {
             Write::Whole(destination, pieces) => {

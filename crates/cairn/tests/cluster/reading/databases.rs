@@ -33,6 +33,22 @@ fn after_a_kill_a_program_finds_one_whole_database_or_fails_and_harms_nothing() 
 }
 
 #[test]
+fn a_database_that_the_target_lacks_gets_its_name_after_its_log() -> Result<()> {
+    let body = r#"killed 'insert into t values (2)'; cairn backup app
+        kill_at_log() {
+            ! strace -f -o /dev/null -P db-wal -e trace=renameat,renameat2,linkat -e inject=renameat,renameat2,linkat:signal=KILL \
+                "$0" restore latest $W --strip-prefix $W
+        }
+        for loss in app 'app/*'; do
+            rm -r $loss; kill_at_log; [ ! -e app/db ]; in_place --overwrite never; [ $(rows) = 2 ]
+        done
+        rm app/db; in_place --overwrite never; [ $(rows) = 2 ]
+        sql 'create table large as select randomblob(9000000)'; killed 'insert into t values (3)'; cairn backup app
+        rm -r app; kill_at_log; [ ! -e app/db ]; in_place; [ $(rows) = 3 ]"#;
+    script(&[SQLITE, body].concat())
+}
+
+#[test]
 fn nor_does_it_find_a_mix_on_a_share() -> Result<()> {
     let body = r#"mv app server; mkdir app; bindfs -o attr_timeout=0,entry_timeout=0 server app; trap 'umount -l app' EXIT
         prepare() { find app -mindepth 1 -delete; cp -a ../later/. app; }
