@@ -51,6 +51,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Speed work that was set aside](speed-work-set-aside.md)
 - [Where the window's time goes](where-the-windows-time-goes.md)
+- [The window of 0.8.0](the-window-of-0.8.0.md)
 - [Not waiting for the nodes](waiting-for-nodes.md)
 - [A silent rack, and customers' restores in the window](a-silent-rack.md)
 

@@ -16,7 +16,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::rehearsals::Rehearsals;
+use crate::{fetching::Fetches, rehearsals::Rehearsals};
 use cairn_ledger::{
     ClusterMap, Command, Confirmed, Link, Node, Outcome, Replica, Seen, Snapshot, Wholeness,
     asking::{Asked, Asking},
@@ -63,6 +63,8 @@ pub struct LedgerClient {
     pub(crate) began_to_look: Arc<Mutex<Option<Instant>>>,
     /// Held while the leader is being asked for its next verdict on a slow node.
     pub(crate) listening: Arc<tokio::sync::Mutex<()>>,
+    /// Only clients that ask in the same way share these.
+    pub(crate) fetches: Arc<Fetches>,
 }
 
 /// What a request needs for as long as it awaits its answer.
@@ -128,6 +130,7 @@ impl LedgerClient {
             known: Arc::new(Mutex::new(known)),
             fragile: Arc::default(),
             listening: Arc::default(),
+            fetches: Arc::default(),
             knows_successor: Arc::default(),
             began_to_look: Arc::default(),
             asking: None,
@@ -155,12 +158,12 @@ impl LedgerClient {
 
     /// A client whose requests share one patience for each outage. A restore makes many requests one after another.
     pub fn waiting_once(self) -> Self {
-        Self { waits_once: true, ..self }
+        Self { waits_once: true, fetches: Arc::default(), ..self }
     }
 
     /// A client that keeps out of [rehearsals](crate::rehearsals). A node's needn't, since its certificate does that.
     pub fn avoiding_rehearsals(self) -> Self {
-        Self { rehearsals: Some(Arc::default()), ..self }
+        Self { rehearsals: Some(Arc::default()), fetches: Arc::default(), ..self }
     }
 
     pub fn excerpts(&self) -> Option<&Excerpts> {
@@ -308,7 +311,7 @@ impl LedgerClient {
         self.known.lock().map.clone()
     }
 
-    pub async fn refresh_map(&self) -> Result<Arc<ClusterMap>> {
+    pub(crate) async fn fetch_map(&self) -> Result<Arc<ClusterMap>> {
         let held = self.map_pieces();
         self.learn_changes(&held, self.ask(GetMapChanges(held.names())).await?)
     }

@@ -3,6 +3,7 @@
 
 mod changes;
 mod client;
+mod fetching;
 mod lease;
 mod level;
 pub mod rehearsals;

@@ -22,16 +22,19 @@ const FOR_OVERLOAD: Duration = Duration::from_secs(300);
 pub struct Patience {
     ledger: LedgerClient,
     outage: Mutex<Outage>,
+    /// Held by the request that is timing the leader for all of them.
+    timing: tokio::sync::Mutex<()>,
 }
 
 impl Patience {
     pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, outage: Outage::new(FOR_SILENCE).into() }
+        Self { ledger, outage: Outage::new(FOR_SILENCE).into(), timing: Default::default() }
     }
 
     /// Pauses before another attempt at a request that `began` then, or returns false if it is time to give up.
     pub async fn wait(&self, began: Instant) -> bool {
         if (SUSPECT_OVERLOAD_AFTER..FOR_OVERLOAD).contains(&began.elapsed())
+            && let Ok(_turn) = self.timing.try_lock()
             && !matches!(timeout(PROMPT_ANSWER, self.ledger.refresh_map()).await, Ok(Ok(_)))
         {
             self.renew();

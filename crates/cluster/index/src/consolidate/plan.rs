@@ -33,6 +33,8 @@ const GATHER_ENTRIES: u64 = 1 << 18;
 pub(super) const GATHER_AFTER: Duration = Duration::from_secs(3);
 /// Ranges are split beyond this: 30 MiB of a server's RAM, and a second or two to load.
 const RANGE_ENTRIES: u64 = 16 << 20;
+/// They are split beyond this while some node has none, since a few servers can't answer a whole fleet's lookups.
+const SPREAD_ENTRIES: u64 = 1 << 20;
 /// More ranges than this to a node spread the load no better.
 const RANGES_PER_NODE: usize = 8;
 
@@ -45,7 +47,8 @@ pub(crate) fn delta_backlog_limit(range_bits: u8) -> usize {
 /// How many bits the servers' ranges should have, for an index of this size.
 pub fn range_bits(entries: u64, nodes: usize) -> u8 {
     let ranges = entries.div_ceil(RANGE_ENTRIES).min((nodes * RANGES_PER_NODE) as u64);
-    ranges.next_power_of_two().ilog2() as u8
+    let spread = (entries / SPREAD_ENTRIES).min(nodes as u64).checked_ilog2().unwrap_or(0);
+    ranges.next_power_of_two().ilog2().max(spread) as u8
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -205,7 +208,9 @@ mod tests {
 
     #[test]
     fn ranges_follow_the_size_of_the_index() {
-        let bits = [(0, 6), (16_000_000, 6), (100_000_000, 6), (6_000_000_000, 100), (6_000_000_000, 1)];
-        assert_eq!(bits.map(|(entries, nodes)| range_bits(entries, nodes)), [0, 0, 3, 9, 3]);
+        let bits =
+            [(2_000_000, 6), (16_000_000, 6), (100_000_000, 6), (6_000_000_000, 100), (6_000_000_000, 1)];
+        assert_eq!(bits.map(|(entries, nodes)| range_bits(entries, nodes)), [0, 2, 3, 9, 3]);
+        assert_eq!([range_bits(44_000_000, 40), range_bits(16_000_000, 1)], [5, 0]);
     }
 }

@@ -253,6 +253,46 @@ fn servers_that_are_silent_for_a_minute_cost_no_upload_while_the_leader_is_slow_
 }
 
 #[test]
+fn lookups_that_wait_for_silent_servers_ask_the_leader_no_more_than_one_would() {
+    on_cluster(async |cluster| {
+        populate(cluster, 0, 1, 200).await;
+        let writer = cut_off_from_the_servers(cluster).await;
+        let fetches_by = async |lookups: u32| {
+            let before = calls(cluster, "ledger.map_changes");
+            let lookups = (0..lookups).map(|number| writer.lookup(number..number + 1, false));
+            futures::future::join_all(lookups).await;
+            let fetches = calls(cluster, "ledger.map_changes") - before;
+            // The next ones meet another outage.
+            sleep(SECOND * 60).await;
+            fetches
+        };
+        let (one, many) = (fetches_by(1).await, fetches_by(200).await);
+        assert!(one > 0 && many <= 2 * one, "{one} and {many}");
+    });
+}
+
+#[test]
+fn all_who_want_the_map_at_once_share_a_fetch_that_began_after_they_asked() {
+    on_cluster(async |cluster| {
+        let writer = Writer::job(cluster).await;
+        let (ledger, far) = (&writer.cluster.ledger, Link { bytes_per_second: 1 << 30, delay: SECOND / 10 });
+        cluster.world.net().set_link(writer.process.name(), far);
+        let before = calls(cluster, "ledger.map_changes");
+        let late = async {
+            // The first fetch has been answered by then, and its answer is on the way.
+            sleep(SECOND / 7).await;
+            cluster.admin.ledger.submit(Command::SplitRanges { bits: 1 }).await.unwrap();
+            futures::future::try_join_all((0..200).map(|_| ledger.refresh_map())).await.unwrap()
+        };
+        let (first, late) = tokio::join!(ledger.refresh_map(), late);
+        assert_eq!(first.unwrap().range_bits, 0);
+        assert!(late.iter().all(|map| map.range_bits == 1));
+        let fetches = calls(cluster, "ledger.map_changes") - before;
+        assert!(fetches < 20, "{fetches}");
+    });
+}
+
+#[test]
 fn a_server_that_cannot_store_or_fetch_its_tables_declines_at_once() {
     for is_cut_off in [false, true] {
         on_cluster(async |cluster| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_core::{Code, ObjectRef, Result};
+use cairn_core::{Code, ErrorKind, ObjectRef, Result};
 use cairn_sim::{Blueprint, Host, Machine, TestCluster};
 use tokio::time::Instant;
 
@@ -41,7 +41,12 @@ fn a_node_that_has_just_failed_a_read_is_asked_before_those_that_are_down() {
             Vec::from_iter(machines.iter().map(|machine| of(machine).unwrap_or(0)))
         };
         net.cut("admin", machines[2].process.name());
-        assert!(tokio::time::timeout(Duration::from_secs(3), objects.read_shard(pack, 0)).await.is_err());
+        // A node whose disk hangs keeps the read waiting, or refuses it if the shard was still in its journal.
+        let first = tokio::time::timeout(Duration::from_secs(3), objects.read_shard(pack, 0)).await;
+        assert!(
+            first.is_err() || first.is_ok_and(|read| read.is_err_and(|it| it.is(ErrorKind::Unavailable)))
+        );
+        assert!(reads()[2] > 0);
         net.heal();
         let before = reads();
         objects.read_shard(pack, 0).await?;

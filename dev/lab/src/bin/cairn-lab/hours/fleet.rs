@@ -85,7 +85,8 @@ impl<'a> Fleet<'a> {
         let due = self.machines.iter().filter(|machine| machine.is_due(hour));
         let all =
             Vec::from_iter(due.flat_map(|machine| (0..machine.series.len()).map(move |it| (machine, it))));
-        parallel::map(&all, cores(), |(machine, series)| machine.expect_saved(*series)).map(drop)
+        // A restore mostly waits for replies.
+        parallel::map(&all, 2 * cores(), |(machine, series)| machine.expect_saved(*series)).map(drop)
     }
 
     /// Returns the ids of the snapshots that are kept no longer.
