@@ -90,6 +90,8 @@ struct State {
     sites: BTreeMap<Arc<str>, Arc<str>>,
     bytes_between_sites: u64,
     weather: Weather,
+    /// Beyond [`MISSED_PROBES`].
+    extra_probes: u32,
     calls: BTreeMap<&'static str, usize>,
     calls_by: BTreeMap<Arc<str>, Calls>,
 }
@@ -120,6 +122,11 @@ impl Net {
 
     pub fn set_weather(&self, weather: Weather) {
         self.state.lock().weather = weather;
+    }
+
+    /// Has callers bear this much more silence, as they do on a network that is full.
+    pub fn lengthen_patience(&self, by: Duration) {
+        self.state.lock().extra_probes = by.div_duration_f64(PROBE_INTERVAL) as u32;
     }
 
     pub fn set_link(&self, name: &str, link: Link) {
@@ -398,7 +405,7 @@ pub(crate) async fn call(
     );
     let silence = async {
         let mut missed = 0;
-        while missed < MISSED_PROBES {
+        while missed < MISSED_PROBES + net.state.lock().extra_probes {
             sleep(PROBE_INTERVAL).await;
             missed = if net.answers_probe(caller.name(), &address) { 0 } else { missed + 1 };
         }

@@ -25,17 +25,18 @@ impl LedgerClient {
         }
     }
 
-    /// Waits until one of `nodes` is found slow, and returns it. Those that are slow in `map` don't count, since the
-    /// caller chose them for want of others.
-    pub async fn until_slow(&self, map: &ClusterMap, nodes: impl IntoIterator<Item = NodeId>) -> NodeId {
-        let watched = Vec::from_iter(nodes.into_iter().filter(|&node| !map.is_slow(node)));
+    /// Waits until one of `nodes` is found slow or down, and returns it. What `map` shows already doesn't count, since the
+    /// caller chose such nodes for want of others. On a full network, the leader misses a silent node long before the transport does.
+    pub async fn until_verdict(&self, map: &ClusterMap, nodes: impl IntoIterator<Item = NodeId>) -> NodeId {
+        let watched = Vec::from_iter(nodes.into_iter().filter(|&node| map.is_up(node)));
         if watched.is_empty() {
             return pending().await;
         }
         sleep(FIRST_PAUSE).await;
         loop {
             if let Some(newest) = self.known_map() {
-                if let Some(&node) = watched.iter().find(|&&node| newest.is_slow(node)) {
+                let has_verdict = |node| !newest.is_up(node) || newest.is_slow(node) && !map.is_slow(node);
+                if let Some(node) = watched.iter().copied().find(|&node| has_verdict(node)) {
                     return node;
                 }
                 self.listen(&newest);
@@ -44,7 +45,7 @@ impl LedgerClient {
         }
     }
 
-    /// Has the map fetched as soon as there is a new verdict. A lease's heartbeats do so too, but up to a second later.
+    /// Has the map fetched as soon as a node is found slow. A lease's heartbeats do so too, but up to a second later.
     fn listen(&self, map: &ClusterMap) {
         let (Ok(turn), Some(leader)) = (self.listening.clone().try_lock_owned(), self.known_leader()) else {
             return;

@@ -104,7 +104,7 @@ impl Objects {
                     awaited.note_answered();
                     return digest == expected;
                 },
-                _ = self.ledger.until_slow(map, [node]) => {}
+                _ = self.ledger.until_verdict(map, [node]) => {}
                 () = is_late => self.health.note_overtaken(node, asked),
             }
         }

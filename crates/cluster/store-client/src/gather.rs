@@ -77,7 +77,8 @@ impl Objects {
             |slots: &BTreeSet<u8>| slots.len() >= needed || wanted.iter().all(|w| slots.contains(w));
         let (mut arrived, began) = (BTreeSet::new(), Instant::now());
         let mut last_asked = began;
-        let (mut found_slow, mut is_judged) = (pin!(self.ledger.until_slow(at.map, at.group.nodes())), false);
+        let mut unjudged = BTreeSet::from_iter(at.group.nodes());
+        let mut judging = pin!(self.ledger.until_verdict(at.map, unjudged.clone()));
         while !suffices(&arrived) {
             while !suffices(&counted)
                 && let Some(next) = untried.iter().position(|&slot| counted.len() < least || at.is_up(slot))
@@ -118,10 +119,11 @@ impl Objects {
                     }
                 },
                 _ = are_others_down, if !can_hedge && arrived.len() >= least => break,
-                slow = &mut found_slow, if can_hedge && !is_judged => {
-                    is_judged = true;
-                    counted.retain(|slot| node_of(*slot) != slow || arrived.contains(slot));
-                    untried.sort_by_key(|&slot| (!at.is_up(slot), node_of(slot) == slow));
+                node = &mut judging, if can_hedge => {
+                    unjudged.remove(&node);
+                    judging.set(self.ledger.until_verdict(at.map, unjudged.clone()));
+                    counted.retain(|slot| node_of(*slot) != node || arrived.contains(slot));
+                    untried.sort_by_key(|&slot| (!at.is_up(slot), !unjudged.contains(&node_of(slot))));
                 }
                 () = sleep(HEDGE_CHECK_INTERVAL), if can_hedge => {
                     let late: Vec<_> = counted.difference(&arrived).map(|&slot| node_of(slot)).collect();

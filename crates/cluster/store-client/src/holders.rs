@@ -56,7 +56,7 @@ impl Objects {
             let answer = tokio::select! {
                 biased;
                 answer = waiting => answer,
-                _ = self.ledger.until_slow(map, node) => continue,
+                _ = self.ledger.until_verdict(map, node) => continue,
             };
             match answer {
                 Ok(Some(Err(error))) if !error.is(ErrorKind::Denied) => failure = error,

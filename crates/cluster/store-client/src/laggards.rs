@@ -52,7 +52,7 @@ impl Watch<'_> {
         let mut calls: FuturesUnordered<_> =
             calls.into_iter().map(|(node, call)| async move { (node, call.await) }).collect();
         let (mut failures, mut faults) = (Vec::new(), FuturesUnordered::new());
-        let mut verdict = pin!(self.ledger.until_slow(self.map, waiting.clone()));
+        let mut verdict = pin!(self.ledger.until_verdict(self.map, waiting.clone()));
         let mut is_watching = false;
         while !waiting.is_empty() {
             let (node, result) = tokio::select! {
@@ -62,10 +62,10 @@ impl Watch<'_> {
                 node = &mut verdict, if self.leniency.is_some() => {
                     if waiting.contains(&node) {
                         // The other shards are of no use now, and those that haven't left are held back.
-                        failures.push((node, error!(Unavailable, "it has been found slow")));
+                        failures.push((node, error!(Unavailable, "it has been found slow or down")));
                         break;
                     }
-                    verdict.set(self.ledger.until_slow(self.map, waiting.clone()));
+                    verdict.set(self.ledger.until_verdict(self.map, waiting.clone()));
                     continue;
                 }
             };

@@ -164,8 +164,10 @@ impl Route {
     pub async fn grant(&mut self, lease: &Lease) -> Result<Grant> {
         let mut map = self.review_shunned(lease).await?;
         let avoid: Vec<NodeId> = self.shunned.keys().chain(&self.barred).copied().collect();
+        // The leader leaves out those that are down unasked. A rack would else cost each writer two commits for each of its nodes.
+        let is_up = |node: &&NodeId| map.is_up(**node);
         let is_current = |grant: &Grant| {
-            self.basis.0 == avoid
+            self.basis.0.iter().filter(is_up).eq(avoid.iter().filter(is_up))
                 && (self.basis.1 == map.version || is_ideal(&grant.wide, &map))
                 && !map.has_moved_since(&grant.wide)
                 && !map.has_moved_since(&grant.copies)

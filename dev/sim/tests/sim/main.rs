@@ -31,6 +31,7 @@ mod restoring;
 mod reuse;
 mod salvage;
 mod seats;
+mod silence;
 mod sites;
 mod slow;
 mod successors;

@@ -152,7 +152,7 @@ impl Routing {
         let reply = tokio::select! {
             biased;
             reply = self.ledger.env().call(&endpoint, request) => reply,
-            _ = self.ledger.until_slow(map, [node.id]) => return Err(error!(Unavailable, "it has been found slow")),
+            _ = self.ledger.until_verdict(map, [node.id]) => return Err(error!(Unavailable, "it has been found slow or down")),
             () = self.ledger.until_down(node.id) => Err(error!(Unavailable, "it is down")),
         };
         reply.inspect_err(|error| {

@@ -2,7 +2,7 @@
 //!
 //! Each node [`Meters`] its parts, and reports the totals. The leader's [`Judge`] compares the nodes, and its verdict
 //! goes into the map as [`crate::Node::slow`]. Whatever has a choice of nodes then prefers the others, and
-//! requests that are under way leave it (`LedgerClient::until_slow`).
+//! requests that are under way leave it, as they do one that goes down (`LedgerClient::until_verdict`).
 //!
 //! # Rule 31: Slowness changes preferences only
 //!
