@@ -437,8 +437,8 @@ impl Shared {
 
     async fn flush(self: &Arc<Self>) -> Result<()> {
         let (_waiting, _flushing) = (self.begin(Wait::Source), self.claims.note_flush());
-        self.work.finished().await?;
-        self.upload_open_pack();
+        self.work.packed().await?;
+        self.upload_last_packs();
         self.work.finished().await
     }
 }

@@ -29,7 +29,7 @@ struct Loans {
 
 /// A part of a window, until it is dropped.
 pub(super) struct Room {
-    _memory: OwnedSemaphorePermit,
+    _memory: Option<OwnedSemaphorePermit>,
     _loan: Option<Loan>,
 }
 
@@ -77,7 +77,7 @@ impl Window {
     pub async fn take_or_borrow_after(&self, bytes: usize, leave: impl Future<Output = ()>) -> Room {
         tokio::select! {
             biased;
-            memory = self.own.take(bytes) => Room { _memory: memory, _loan: None },
+            memory = self.own.take(bytes) => Room { _memory: Some(memory), _loan: None },
             room = self.borrow(bytes, leave) => room,
         }
     }
@@ -90,7 +90,13 @@ impl Window {
         }
         let loan = Loan(self.loans.clone(), bytes);
         leave.await;
-        Room { _memory: self.spare.take(bytes).await, _loan: Some(loan) }
+        Room { _memory: Some(self.spare.take(bytes).await), _loan: Some(loan) }
+    }
+
+    /// For a caller that has freed as much memory elsewhere.
+    pub fn overdraw(&self, bytes: usize) -> Room {
+        self.loans.send_modify(|loans| loans.bytes += bytes);
+        Room { _memory: None, _loan: Some(Loan(self.loans.clone(), bytes)) }
     }
 
     /// About how much could be taken at once.

@@ -11,12 +11,29 @@ pub(super) struct Work {
     env: Env,
     failure: watch::Sender<Option<Error>>,
     unfinished: watch::Sender<usize>,
+    /// The part of that work which may yet add chunks to a pack.
+    unpacked: watch::Sender<usize>,
 }
 
 /// Stands for work that the commit must wait for, until it is dropped.
-pub(super) struct Unfinished(watch::Sender<usize>);
+pub(super) struct Unfinished {
+    _packing: Option<Counted>,
+    _work: Counted,
+}
 
-impl Drop for Unfinished {
+struct Counted(watch::Sender<usize>);
+
+impl Counted {
+    fn among(all: &watch::Sender<usize>) -> Self {
+        all.send_if_modified(|count| {
+            *count += 1;
+            false
+        });
+        Self(all.clone())
+    }
+}
+
+impl Drop for Counted {
     fn drop(&mut self) {
         self.0.send_if_modified(|count| {
             *count -= 1;
@@ -27,15 +44,23 @@ impl Drop for Unfinished {
 
 impl Work {
     pub(super) fn new(env: Env) -> Self {
-        Self { env, failure: watch::Sender::new(None), unfinished: watch::Sender::new(0) }
+        Self {
+            env,
+            failure: watch::Sender::new(None),
+            unfinished: watch::Sender::new(0),
+            unpacked: watch::Sender::new(0),
+        }
     }
 
     pub(super) fn begin(&self) -> Arc<Unfinished> {
-        self.unfinished.send_if_modified(|count| {
-            *count += 1;
-            false
-        });
-        Arc::new(Unfinished(self.unfinished.clone()))
+        let packing = Counted::among(&self.unpacked);
+        Arc::new(Unfinished { _packing: Some(packing), _work: Counted::among(&self.unfinished) })
+    }
+
+    /// Starts a task that the commit must wait for, and that adds no chunk to a pack.
+    pub(super) fn start_upload(&self, task: impl Future<Output = Result<()>> + Send + 'static) {
+        let unfinished = Unfinished { _packing: None, _work: Counted::among(&self.unfinished) };
+        self.spawn(task, Some(unfinished.into()));
     }
 
     /// Starts a task that the commit must wait for.
@@ -88,9 +113,18 @@ impl Work {
 
     /// Waits until nothing is unfinished.
     pub(super) async fn finished(&self) -> Result<()> {
-        let mut unfinished = self.unfinished.subscribe();
+        self.until_none(&self.unfinished).await
+    }
+
+    /// Waits until only uploads are unfinished.
+    pub(super) async fn packed(&self) -> Result<()> {
+        self.until_none(&self.unpacked).await
+    }
+
+    async fn until_none(&self, count: &watch::Sender<usize>) -> Result<()> {
+        let mut count = count.subscribe();
         self.unless_failed(async {
-            drop(unfinished.wait_for(|&count| count == 0).await);
+            drop(count.wait_for(|&count| count == 0).await);
             self.check()
         })
         .await
