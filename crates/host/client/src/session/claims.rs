@@ -6,13 +6,16 @@ use std::{sync::Arc, time::Duration};
 use cairn_core::{Result, error};
 use cairn_format::chunk::Chunk;
 use cairn_index::LONGEST_CLAIM;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::Instant,
+};
 
 use super::{
     Nature, Origin, Shared,
-    dedup::{Errand, Verdict},
+    dedup::{Errand, Found, Verdict},
     verify::Met,
     work::Unfinished,
 };
@@ -27,6 +30,8 @@ const BACKOFF: cairn_env::Backoff =
 /// Lookups for one request, and chunks read again in one go.
 const LOOKUP_BATCH: usize = 4096;
 const REREAD_BATCH: usize = 32;
+/// The next poll doesn't wait for busy disks to verify what the last one found.
+const POLLS_VERIFIED_AT_ONCE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Claims {
@@ -54,6 +59,7 @@ impl Claims {
     }
 }
 
+#[derive(Clone)]
 struct PutOff {
     chunk: Met,
     len: usize,
@@ -103,7 +109,7 @@ impl Shared {
     }
 
     pub(super) async fn resolve_claims(self: Arc<Self>) -> Result<()> {
-        let mut waiting = Vec::new();
+        let (mut waiting, turns) = (Vec::<PutOff>::new(), Arc::new(Semaphore::new(POLLS_VERIFIED_AT_ONCE)));
         let (mut backoff, mut last_progress) = (BACKOFF, Instant::now());
         loop {
             if waiting.is_empty() {
@@ -121,36 +127,44 @@ impl Shared {
                 waiting.append(&mut queue.arrivals);
                 queue.waiting = waiting.len();
             }
-            let mut verdicts = Vec::with_capacity(waiting.len());
-            for batch in waiting.chunks(LOOKUP_BATCH) {
-                verdicts.extend(
-                    self.look_up(
-                        &batch.iter().map(|put_off| put_off.chunk.clone()).collect::<Vec<_>>(),
-                        Errand::Poll,
-                    )
-                    .await?,
-                );
+            let mut answered = Vec::new();
+            while !waiting.is_empty() {
+                let batch = Vec::from_iter(waiting.drain(..waiting.len().min(LOOKUP_BATCH)));
+                let ids = batch.iter().map(|put_off| put_off.chunk.reference().id).collect();
+                answered.push((batch, self.find(ids, Errand::Poll).await?));
             }
-            if verdicts.iter().any(|&verdict| verdict != Verdict::Claimed) {
+            if answered.iter().flat_map(|(_, found)| &found.verdicts).any(|&it| it != Verdict::Claimed) {
                 last_progress = Instant::now();
             }
             let patient = last_progress.elapsed() < PATIENCE;
             if !patient {
-                tracing::info!(chunks = waiting.len(), "no longer waiting for other hosts' claims");
+                tracing::info!("no longer waiting for other hosts' claims");
             }
-            let mut ours = Vec::new();
-            for (chunk, verdict) in std::mem::take(&mut waiting).into_iter().zip(verdicts) {
-                match verdict {
-                    Verdict::Held(_) => {}
-                    Verdict::Claimed if patient => waiting.push(chunk),
-                    Verdict::Claimed | Verdict::Missing => ours.push(chunk),
+            for (batch, found) in answered {
+                let is_awaited = |&(_, &verdict): &(_, &Verdict)| patient && verdict == Verdict::Claimed;
+                let awaited = batch.iter().zip(&found.verdicts).filter(is_awaited);
+                let count = waiting.len();
+                waiting.extend(awaited.map(|(put_off, _)| put_off.clone()));
+                if waiting.len() - count < batch.len() {
+                    let turn = turns.clone().acquire_owned().await;
+                    let settling = self.clone().settle(batch, found, patient);
+                    self.work.start(settling.map(move |()| Ok(drop(turn))));
                 }
             }
             self.claims.queue.lock().waiting = waiting.len();
-            let mut ours = ours.into_iter().peekable();
-            while ours.peek().is_some() {
-                self.upload_after_all(ours.by_ref().take(REREAD_BATCH).collect()).await;
-            }
+        }
+    }
+
+    /// Verifies the copies that a poll has found, and uploads the chunks that have neither a good one nor a claim worth awaiting.
+    async fn settle(self: Arc<Self>, batch: Vec<PutOff>, found: Found, patient: bool) {
+        let chunks = Vec::from_iter(batch.iter().map(|put_off| put_off.chunk.clone()));
+        let verdicts = self.verify(&chunks, found).await;
+        let is_ours = |verdict| verdict == Verdict::Missing || verdict == Verdict::Claimed && !patient;
+        let ours =
+            batch.into_iter().zip(verdicts).filter_map(|(chunk, verdict)| is_ours(verdict).then_some(chunk));
+        let mut ours = Vec::from_iter(ours).into_iter().peekable();
+        while ours.peek().is_some() {
+            self.upload_after_all(ours.by_ref().take(REREAD_BATCH).collect()).await;
         }
     }
 

@@ -81,6 +81,16 @@ pub(super) enum Verdict {
     Missing,
 }
 
+/// What the indexes say of some chunks. No copy is verified yet.
+pub(super) struct Found {
+    pub verdicts: Vec<Verdict>,
+    /// Those that the servers named, by the numbers of their chunks.
+    places: Vec<(usize, Place)>,
+    remembered: Vec<Option<Hit>>,
+    epoch: Epoch,
+    lookup_time: Option<Duration>,
+}
+
 impl Verdict {
     fn pack(self) -> Option<ObjectId> {
         match self {
@@ -113,7 +123,8 @@ impl Shared {
 
     async fn sort_out(self: Arc<Self>, offers: Vec<Offer>, memory: Room) -> Result<()> {
         let chunks: Vec<_> = offers.iter().map(|offer| Met::InMemory(offer.chunk.clone())).collect();
-        let verdicts = self.look_up(&chunks, Errand::Offer).await?;
+        let found = self.find(offers.iter().map(|offer| offer.chunk.id()).collect(), Errand::Offer).await?;
+        let verdicts = self.verify(&chunks, found).await;
         drop(chunks);
         let (mut missing, mut claimed) = (Vec::new(), Vec::new());
         for (Offer { chunk, origin, nature }, verdict) in offers.into_iter().zip(verdicts) {
@@ -137,26 +148,19 @@ impl Shared {
         if self.parent.as_ref().is_some_and(|parent| parent.is_distrusted) {
             return Ok(vec![None; chunks.len()]);
         }
-        let verdicts =
-            self.ask_indexes(chunks.iter().map(|chunk| chunk.id).collect(), Errand::Locate, &[]).await?;
-        Ok(verdicts.into_iter().map(Verdict::pack).collect())
-    }
-
-    /// For chunks that the parent doesn't vouch for.
-    pub(super) async fn look_up(&self, chunks: &[Met], errand: Errand) -> Result<Vec<Verdict>> {
-        self.ask_indexes(chunks.iter().map(|chunk| chunk.reference().id).collect(), errand, chunks).await
+        let found = self.find(chunks.iter().map(|chunk| chunk.id).collect(), Errand::Locate).await?;
+        Ok(found.verdicts.into_iter().map(Verdict::pack).collect())
     }
 
     /// Asks the cached index, then the index servers, and takes up the packs that they name.
-    async fn ask_indexes(&self, ids: Vec<ChunkId>, errand: Errand, chunks: &[Met]) -> Result<Vec<Verdict>> {
-        let verifies = errand != Errand::Locate;
-        let claim = verifies && !self.options.dry_run;
+    pub(super) async fn find(&self, ids: Vec<ChunkId>, errand: Errand) -> Result<Found> {
+        let claim = errand != Errand::Locate && !self.options.dry_run;
         loop {
             let looking_up = (errand != Errand::Poll).then(|| self.begin(Wait::Lookups));
             let epoch = self.reuse.lock().epoch();
             let remembered = self.cache.get(&ids).await;
             let mut verdicts = self.judge_hits(&remembered, epoch).await?;
-            let (mut found, mut lookup_time) = (Vec::new(), None);
+            let (mut places, mut lookup_time) = (Vec::new(), None);
             let open: Vec<usize> = (0..ids.len()).filter(|&at| verdicts[at] == Verdict::Missing).collect();
             if !open.is_empty() {
                 let asked: Vec<ChunkId> = open.iter().map(|&at| ids[at]).collect();
@@ -180,7 +184,7 @@ impl Shared {
                     verdicts[at] = match answer {
                         Answer::Present(place) if out_of_reach.contains(&place.pack.id) => Verdict::Missing,
                         Answer::Present(place) => {
-                            found.push((at, place));
+                            places.push((at, place));
                             Verdict::Held(place.pack.id)
                         }
                         Answer::Claimed => Verdict::Claimed,
@@ -191,27 +195,29 @@ impl Shared {
             }
             drop(looking_up);
             if self.reuse.lock().adopt(epoch, verdicts.iter().filter_map(|verdict| verdict.pack())) {
-                let is_unfamiliar = |&&(at, place): &&(usize, Place)| {
-                    verifies && remembered[at].is_none_or(|hit| hit.pack != place.pack.id)
-                };
-                let (unverified, verifying) =
-                    self.unverified(chunks, found.iter().filter(is_unfamiliar).copied().collect()).await;
-                unverified.into_iter().for_each(|at| verdicts[at] = Verdict::Missing);
-                if let Some(lookup) = lookup_time {
-                    // A copy that was found takes at least another round trip, and far longer if its shard must be rebuilt.
-                    self.content.note_wait(
-                        lookup + if found.is_empty() { Duration::ZERO } else { verifying.max(lookup) },
-                    );
-                }
-                // A copy that is remembered isn't verified again, so it must have been now.
-                if verifies {
-                    let copy = |at: usize| Some((ids[at], verdicts[at].pack()?));
-                    self.cache.note(epoch, found.iter().filter_map(|&(at, _)| copy(at)));
-                    self.give_receipts((0..ids.len()).filter_map(copy));
-                }
-                return Ok(verdicts);
+                return Ok(Found { verdicts, places, remembered, epoch, lookup_time });
             }
         }
+    }
+
+    /// The verdicts on chunks that the parent doesn't vouch for, once the copies that were found for them are verified.
+    pub(super) async fn verify(&self, chunks: &[Met], found: Found) -> Vec<Verdict> {
+        let Found { mut verdicts, places, remembered, epoch, lookup_time } = found;
+        let is_unfamiliar =
+            |&&(at, place): &&(usize, Place)| remembered[at].is_none_or(|hit| hit.pack != place.pack.id);
+        let (unverified, verifying) =
+            self.unverified(chunks, places.iter().filter(is_unfamiliar).copied().collect()).await;
+        unverified.into_iter().for_each(|at| verdicts[at] = Verdict::Missing);
+        if let Some(lookup) = lookup_time {
+            // A copy that was found takes at least another round trip, and far longer if its shard must be rebuilt.
+            self.content
+                .note_wait(lookup + if places.is_empty() { Duration::ZERO } else { verifying.max(lookup) });
+        }
+        // A copy that is remembered isn't verified again, so it must have been now.
+        let copy = |at: usize| Some((chunks[at].reference().id, verdicts[at].pack()?));
+        self.cache.note(epoch, places.iter().filter_map(|&(at, _)| copy(at)));
+        self.give_receipts((0..chunks.len()).filter_map(copy));
+        verdicts
     }
 
     /// Rule 8. The epoch rises whenever a pack stops being offered, so only entries from another epoch need
