@@ -6,8 +6,9 @@ use bytes::Bytes;
 use cairn_client::{Offer, Options, Origin, Reread, Session};
 use cairn_core::{Result, SourceId};
 use cairn_format::chunk::Chunk;
+use cairn_index::Answer;
 use cairn_sim::{Blueprint, Host, TestCluster, Tree};
-use cairn_world::Link;
+use cairn_world::{Link, Weather};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::collection::{plant, scenario, sealed};
@@ -109,6 +110,31 @@ fn more_packs_go_out_at_once_over_a_long_link_but_not_over_a_slow_one() {
     }
 }
 
+#[test]
+fn the_last_packs_go_out_beside_those_that_fill_the_window() {
+    scenario(Blueprint::new(3), async |cluster, host| {
+        let (process, connection) = host.connect();
+        cluster.world.net().set_link(process.name(), Link { bytes_per_second: 4 << 20, ..FAR });
+        let session = Session::open(&connection, host.keys, Options::new(SourceId(2))).await?;
+        for _ in 0..18 {
+            session.store(batch(cluster, &host, 1 << 20)).await?;
+        }
+        let (folder, _) = Tree::of(0..1).folders(&host.keys).remove(0);
+        session.store(vec![folder.into()]).await?;
+        let (mut flushing, mut sent_bytes) = (pin!(session.flush()), 0);
+        while !cluster.world.steps().contains_key("backup.pack_stored") {
+            sent_bytes = session.totals().bytes_sent;
+            assert!(timeout(Duration::from_millis(10), &mut flushing).await.is_err());
+        }
+        flushing.await?;
+        assert_eq!(
+            (cluster.world.steps()["backup.pack_stored"], sent_bytes),
+            (3, session.totals().bytes_sent)
+        );
+        Ok(())
+    });
+}
+
 struct Unchanged(Bytes);
 
 impl Reread for Unchanged {
@@ -142,4 +168,68 @@ fn a_backup_that_waits_for_a_claim_closes_no_pack_early_while_its_source_goes_on
         assert_eq!(waiter.totals().chunks_new, 20);
         Ok(())
     });
+}
+
+#[test]
+fn a_backup_goes_on_asking_about_claims_while_it_verifies_what_it_has_found() {
+    scenario(Blueprint::new(3), async |cluster, first| {
+        let (chunks, (_process, connection)) =
+            ([8, 16].map(|it| Tree::file(&first.keys, it)), first.connect());
+        let claimant = Session::open(&connection, first.keys, Options::new(SourceId(2))).await?;
+        let (writer, epoch) = (claimant.lease().writer(), claimant.lease().epoch()?);
+        connection.index.lookup(writer, epoch, &chunks.each_ref().map(Chunk::id), true).await;
+
+        let second = cluster.enrol("second").await;
+        let ((_process, connection), options) = (second.connect(), Options::new(SourceId(2)));
+        let waiter =
+            Session::open(&connection, second.keys, Options { verify_reuse: true, ..options }).await?;
+        let offer = |chunk: Chunk| Offer {
+            origin: Some(Origin { source: Arc::new(Unchanged(chunk.content.clone())), offset: 0 }),
+            ..chunk.into()
+        };
+        waiter.store(chunks.clone().map(offer).into()).await?;
+        let net = cluster.world.net();
+        net.fail_calls_of("store.verify_parity");
+        claimant.store(vec![chunks[0].clone().into()]).await?;
+        claimant.flush().await?;
+        cluster.until("it verifies", async || net.calls().contains_key("store.verify_parity")).await;
+        claimant.abandon().await?;
+        cluster.until("it takes over the other chunk", async || waiter.totals().chunks_new > 0).await;
+        net.heal();
+        waiter.flush().await?;
+        // Had it waited for the parity, it would have given that up, and stored both.
+        assert_eq!(waiter.totals().chunks_new, 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn lookups_go_together_while_they_queue_but_not_over_a_long_link() {
+    for (jitter, expected) in [(Duration::from_millis(100), 1..20), (Duration::ZERO, 100..101)] {
+        scenario(Blueprint::new(3), async |cluster, host| {
+            plant(cluster, &host, &[sealed(&host, 8)]).await?;
+            let ((process, connection), net) = (host.connect(), cluster.world.net());
+            let session = Session::open(&connection, host.keys, Options::new(SourceId(2))).await?;
+            let (writer, epoch) = (session.lease().writer(), session.lease().epoch()?);
+            net.set_link(process.name(), Link { delay: Duration::from_millis(50), ..FAR });
+            net.set_weather(Weather { jitter, ..Weather::default() });
+            // Each has the stored chunk at another place.
+            let look_up = async |number: usize| {
+                let files = (0..7).map(|at| if at == number % 7 { 8 } else { 101 + at as u64 });
+                let ids = Vec::from_iter(files.map(|file| Tree::file(&host.keys, file).id()));
+                sleep(Duration::from_millis(number as u64 * 5)).await;
+                let answers = connection.index.lookup(writer, epoch, &ids, false).await.answers;
+                let found = answers.iter().map(|answer| matches!(answer, Answer::Present(_)));
+                assert!(found.eq((0..7).map(|at| at == number % 7)));
+            };
+            for number in 0..20 {
+                look_up(number).await;
+            }
+            let before = net.calls()["index.lookup"];
+            futures::future::join_all((0..100).map(look_up)).await;
+            let requests = net.calls()["index.lookup"] - before;
+            assert!(expected.contains(&requests), "{requests} requests");
+            Ok(())
+        });
+    }
 }

@@ -6,6 +6,7 @@
 
 mod claims;
 mod hurry;
+mod joining;
 mod patience;
 mod relays;
 mod routing;
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 pub use self::patience::Patience;
 use self::{
     claims::{SLOW, Stakes, second_server},
+    joining::Departures,
     routing::Routing,
 };
 use crate::{
@@ -48,6 +50,7 @@ pub struct IndexClient {
     ledger: LedgerClient,
     patience: Arc<Patience>,
     stakes: Arc<Mutex<Stakes>>,
+    departures: Arc<Mutex<Departures>>,
 }
 
 impl IndexClient {
@@ -58,6 +61,7 @@ impl IndexClient {
             patience: Arc::new(Patience::new(ledger.clone())),
             ledger,
             stakes: Arc::default(),
+            departures: Arc::default(),
         }
     }
 
@@ -71,12 +75,7 @@ impl IndexClient {
     ///
     /// It sees whatever was committed before this client's last command, unless the servers lag by seconds.
     pub async fn lookup(&self, writer: WriterId, epoch: Epoch, ids: &[ChunkId], claim: bool) -> Lookups {
-        let began = Instant::now();
-        let mut lookups = self.ask_patiently(writer, epoch, ids, claim).await;
-        if claim {
-            self.confirm(writer, ids, &mut lookups, began.elapsed()).await;
-        }
-        lookups
+        self.look_up_in_turn((writer, epoch, claim), ids).await
     }
 
     async fn ask_patiently(&self, writer: WriterId, epoch: Epoch, ids: &[ChunkId], claim: bool) -> Lookups {
