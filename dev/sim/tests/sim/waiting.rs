@@ -5,7 +5,10 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use cairn_client::{Offer, Options, Origin, Reread, Session};
 use cairn_core::{Result, SourceId};
-use cairn_format::chunk::Chunk;
+use cairn_format::{
+    chunk::Chunk,
+    snapshot::{Details, Private, Public, Uploaded},
+};
 use cairn_index::Answer;
 use cairn_sim::{Blueprint, Host, TestCluster, Tree};
 use cairn_world::{Link, Weather};
@@ -84,6 +87,44 @@ fn a_session_borrows_memory_while_lookups_are_prompt_and_verifying_is_slow() {
     }
 }
 
+/// Of the full packs of a backup of 100 MiB.
+async fn most_packs_at_once(cluster: &TestCluster, host: &Host, session: &Session) -> Result<usize> {
+    let backing_up = async {
+        for _ in 0..100 {
+            session.store(batch(cluster, host, 1 << 20)).await?;
+        }
+        session.flush().await
+    };
+    let count_stored = || cluster.world.steps().get("backup.pack_stored").copied().unwrap_or(0);
+    let (mut backing_up, mut packs, earlier) = (pin!(backing_up), 0, count_stored());
+    while timeout(Duration::from_millis(50), &mut backing_up).await.ok().transpose()?.is_none() {
+        let begun = session.totals().bytes_sent as usize / (3 * PACK_BYTES);
+        packs = packs.max(begun.saturating_sub(count_stored() - earlier));
+    }
+    Ok(packs)
+}
+
+#[test]
+fn a_backup_whose_parent_uploaded_much_has_more_packs_in_a_queue_unless_that_is_very_long() {
+    for (parents_bytes, rate, expected) in [(0, 26 << 20, 2), (1 << 30, 26 << 20, 3), (1 << 30, 8 << 20, 2)] {
+        scenario(Blueprint::new(3), async |cluster, host| {
+            let (process, connection) = host.connect();
+            let open = || Session::open(&connection, host.keys, Options::new(SourceId(2)));
+            let (parent, (folder, files)) = (open().await?, Tree::of(0..1).folders(&host.keys).remove(0));
+            let (root, paths) = (folder.reference, vec![b"/".to_vec()]);
+            parent.store(files.into_iter().chain([folder]).map(Offer::from).collect()).await?;
+            let details = Details { root, paths, tags: Vec::new(), files: 0, bytes: 0, flawed_files: 0 };
+            let uploaded = Uploaded { new_files: parents_bytes, ..Uploaded::default() };
+            let public = Public { uploaded, is_numbered: true, ..Public::default() };
+            parent.commit_with(&details, (public, Private::default()), || None).await?;
+
+            cluster.world.net().set_link(process.name(), Link { bytes_per_second: rate, ..FAR });
+            assert_eq!(most_packs_at_once(cluster, &host, &open().await?).await?, expected);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn more_packs_go_out_at_once_over_a_long_link_but_not_over_a_slow_one() {
     let slow = Link { bytes_per_second: 4 << 20, ..FAR };
@@ -92,18 +133,7 @@ fn more_packs_go_out_at_once_over_a_long_link_but_not_over_a_slow_one() {
             let ((process, connection), net) = (host.connect(), cluster.world.net());
             net.set_link(process.name(), link);
             let session = Session::open(&connection, host.keys, Options::new(SourceId(2))).await?;
-            let backing_up = async {
-                for _ in 0..100 {
-                    session.store(batch(cluster, &host, 1 << 20)).await?;
-                }
-                session.flush().await
-            };
-            let (mut backing_up, mut packs) = (pin!(backing_up), 0);
-            while timeout(Duration::from_millis(50), &mut backing_up).await.ok().transpose()?.is_none() {
-                let stored = cluster.world.steps().get("backup.pack_stored").copied().unwrap_or(0);
-                let begun = session.totals().bytes_sent as usize / (3 * PACK_BYTES);
-                packs = packs.max(begun.saturating_sub(stored));
-            }
+            let packs = most_packs_at_once(cluster, &host, &session).await?;
             assert!(expected.contains(&packs), "{packs} packs");
             Ok(())
         });

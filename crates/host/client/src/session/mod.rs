@@ -269,6 +269,7 @@ impl Session {
             ledger.learn_position(ledger.ask(Supersede(opened.predecessors.clone())).await?);
         }
         let map = ledger.map().await?;
+        let expected_bytes = opened.parent.as_ref().map_or(0, |it| it.snapshot.public().uploaded.sum());
         let shared = Arc::new(Shared {
             objects: ObjectWriter::new(&cluster.objects, &lease, options.limit_bytes_per_second),
             reader: ChunkReader::with_patience(cluster, opened.position, Duration::ZERO),
@@ -288,7 +289,7 @@ impl Session {
             distrusted: Mutex::default(),
             claims: Claims::default(),
             downloads: Downloads::default(),
-            packer: Packer::new(&cluster.env, &map, options.limit_bytes_per_second),
+            packer: Packer::new(&cluster.env, &map, options.limit_bytes_per_second, expected_bytes),
             checkpoints: Checkpoints::default(),
             totals: Mutex::default(),
             gauges: Gauges::default(),
