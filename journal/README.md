@@ -54,6 +54,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [The window of 0.8.0](the-window-of-0.8.0.md)
 - [Not waiting for the nodes](waiting-for-nodes.md)
 - [A silent rack, and customers' restores in the window](a-silent-rack.md)
+- [The waits that lay in a row in a busy window](waits-in-a-row.md)
 
 ## Knowing what changed on a host
 
