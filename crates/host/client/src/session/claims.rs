@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use cairn_core::{Result, error};
 use cairn_format::chunk::Chunk;
 use cairn_index::LONGEST_CLAIM;
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore},
@@ -148,7 +148,11 @@ impl Shared {
                 if waiting.len() - count < batch.len() {
                     let turn = turns.clone().acquire_owned().await;
                     let settling = self.clone().settle(batch, found, patient);
-                    self.work.start(settling.map(move |()| Ok(drop(turn))));
+                    self.work.start(async move {
+                        let _turn = turn;
+                        settling.await;
+                        Ok(())
+                    });
                 }
             }
             self.claims.queue.lock().waiting = waiting.len();
