@@ -374,10 +374,7 @@ impl SnapshotRecord {
         if !is_compressed {
             return Ok((envelope::decode(&plain, RECORD.name)?, None));
         }
-        let expanded = expanded_bytes(&plain)
-            .filter(|&len| len <= MAX_READ_BYTES)
-            .and_then(|len| zstd::bulk::decompress(&plain, len as usize).ok())
-            .ok_or_else(|| error!(Corrupt, "the record of snapshot {} doesn't decompress", self.id()))?;
+        let expanded = self.expand(&plain)?;
         let (details, private, surroundings, contents): (_, _, &[u8], _) = match self.version() {
             ..3 => {
                 let (details, private, surroundings) = envelope::decode(&expanded, RECORD.name)?;
@@ -387,6 +384,30 @@ impl SnapshotRecord {
             _ => return numbered::decode(&expanded, RECORD.name).map(|(details, all)| (details, Some(all))),
         };
         Ok((details, Some(Private { contents, surroundings: Surroundings::decode(surroundings), ..private })))
+    }
+
+    /// Only [`Private::job`]. From level 5 it passes over the paths, which may take a second to decode.
+    pub fn open_job(&self, keys: &HostKeys) -> Result<Option<String>> {
+        #[derive(Numbered)]
+        struct StartOfDetails {
+            root: ChunkRef,
+        }
+        #[derive(Numbered)]
+        struct StartOfPrivate {
+            job: Option<String>,
+        }
+        if self.version() < 5 {
+            return Ok(self.open_all(keys)?.1.and_then(|private| private.job));
+        }
+        let expanded = self.expand(&self.decrypted(keys)?.1)?;
+        numbered::decode(&expanded, RECORD.name).map(|(StartOfDetails { .. }, StartOfPrivate { job })| job)
+    }
+
+    fn expand(&self, compressed: &[u8]) -> Result<Vec<u8>> {
+        expanded_bytes(compressed)
+            .filter(|&len| len <= MAX_READ_BYTES)
+            .and_then(|len| zstd::bulk::decompress(compressed, len as usize).ok())
+            .ok_or_else(|| error!(Corrupt, "the record of snapshot {} doesn't decompress", self.id()))
     }
 
     /// Also says whether the bytes are compressed, as they are from version 2.
@@ -516,6 +537,20 @@ mod tests {
             for (at, byte) in record.sealed.iter().enumerate() {
                 assert!(with_byte(&record, at, byte ^ 1).open(&keys("a")).is_err(), "byte {at}");
             }
+        }
+    }
+
+    #[test]
+    fn the_job_is_read_alone_at_each_level() {
+        let (record, details) = sample();
+        assert_eq!(record.open_job(&keys("a")), Ok(None));
+        let mut private = Private { job: Some("mail".into()), ..Private::default() };
+        private.contents.parts = vec![Part { path: vec![b'/'; 125], totals: None, is_passing: false }; 1000];
+        for is_numbered in [false, true] {
+            let public = Public { is_numbered, ..Public::default() };
+            let record = record.clone().with_additions(&keys("a"), &details, &public, &private);
+            assert_eq!(record.open_job(&keys("a")), Ok(private.job.clone()));
+            assert!(record.open_job(&keys("b")).is_err());
         }
     }
 

@@ -274,8 +274,7 @@ async fn disproved_by(call: &Call, pinned: &Pinned, mirror: Option<&Mirror>) -> 
 
 /// The flaws and losses that the snapshot records at, above or below `paths`. No paths means all of it.
 pub(crate) fn shortcomings(pinned: &Pinned, paths: &[SnapshotPath]) -> Contents {
-    let private = pinned.snapshot.record.open_all(&pinned.tree.keys).ok().and_then(|(_, private)| private);
-    let mut contents = private.unwrap_or_default().contents;
+    let mut contents = pinned.private.contents.clone();
     let links = pinned.links();
     let behind = paths.iter().filter_map(|path| path.behind(&links));
     let paths = Vec::from_iter(paths.iter().cloned().chain(behind));

@@ -105,9 +105,8 @@ impl<'a> Reading<'a> {
     }
 
     /// Which of the `parent`'s stamps show that a file is unchanged.
-    fn trust(&self, parent: Option<&Snapshot>) -> Result<Trust> {
-        let request = self.request;
-        let earlier = parent.and_then(|parent| parent.record.open_all(&request.keys).ok()?.1?.surroundings);
+    fn trust(&self, parent: Option<&Private>) -> Result<Trust> {
+        let (request, earlier) = (self.request, parent.and_then(|parent| parent.surroundings.as_ref()));
         let trust =
             Trust::new(request.trusted_devices.clone(), &earlier.map(|it| it.encode()).unwrap_or_default())
                 .checking(self.spot_check.lock().0.clone())
@@ -117,8 +116,8 @@ impl<'a> Reading<'a> {
     }
 
     /// The check ends at the time that this snapshot will bear, where the next one begins. The host's clock has no say.
-    fn begin_spot_check(&self, attempt: &Attempt) {
-        let Request { keys, reread, ref job, ref source, .. } = *self.request;
+    fn begin_spot_check(&self, attempt: &Attempt, totals: Option<series::Totals>) {
+        let Request { reread, ref job, ref source, .. } = *self.request;
         let now = attempt.session.lease().opened().time;
         let has_checks = !job.is_import && !reread && source.can_be_read_again();
         let parent = attempt.session.parent().map(|parent| &parent.snapshot).filter(|_| has_checks);
@@ -133,8 +132,6 @@ impl<'a> Reading<'a> {
                 let note = self.cache_folder.join(format!("trees-{}.late", self.request.series.source));
                 (*images.late_check.lock(), position) = LateCheck::open(note, time, position);
             }
-            let totals =
-                parent.record.open(&keys).map(|it| series::Totals { files: it.files, bytes: it.bytes });
             let (observer, began) = (self.observer.clone(), Instant::now());
             let progress = Box::new(move || {
                 let Counters { files, bytes, .. } = observer.counters();
@@ -159,12 +156,10 @@ impl<'a> Reading<'a> {
     }
 
     /// The parent, if the pass may build on it. The source is told what its record says of images.
-    fn take_parent(&self, attempt: &Attempt) -> Option<Parent> {
-        let Request { keys, reread, ref source, .. } = *self.request;
+    fn take_parent(&self, attempt: &Attempt, record: Option<&(Details, Private)>) -> Option<Parent> {
+        let Request { reread, ref source, .. } = *self.request;
         let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
-        let record = pinned.and_then(|parent| parent.record.open_all(&keys).ok());
-        let record = record.map(|(details, private)| (details, private.unwrap_or_default()));
-        if let Some((files, (_, private))) = source.as_files().zip(record.as_ref()) {
+        if let Some((files, (_, private))) = source.as_files().zip(record) {
             *files.thin_images.lock() =
                 Recorded { images: private.thin_images.clone(), may_lack_some: !private.has_all_thin_images };
             let earlier = private.surroundings.as_ref();
@@ -174,7 +169,7 @@ impl<'a> Reading<'a> {
             });
         }
         // Only images can build on layers, and they can build on nothing else.
-        let has_images = record.as_ref().is_some_and(|(_, private)| !private.disks.is_empty());
+        let has_images = record.is_some_and(|(_, private)| !private.disks.is_empty());
         if let Some(images) = source.as_images() {
             let is_same_series =
                 pinned.is_some_and(|parent| parent.record.source == self.request.series.source);
@@ -183,7 +178,7 @@ impl<'a> Reading<'a> {
             let is_read_only = self.request.dry_run && images.disks.errand() != Errand::Check;
             *images.disproofs.lock() = Disproofs::open(note, is_read_only).into();
             *images.outset.lock() = Outset {
-                parent: record,
+                parent: record.cloned(),
                 is_same_series,
                 is_forced: reread,
                 level: self.request.series.level,
@@ -300,8 +295,13 @@ impl passes::Source for Reading<'_> {
         let (writer, totals) = (attempt.session.lease().writer(), Totals::default());
         *self.last_pass.lock() = Some(LastPass { attempt: Arc::downgrade(attempt), writer, totals });
         let remote = Arc::new(Remote::new(attempt.clone(), self.observer.clone()));
-        self.begin_spot_check(attempt);
-        let parent = self.take_parent(attempt);
+        let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
+        let record = pinned.and_then(|parent| parent.record.open_all(&keys).ok());
+        let record = record.map(|(details, private)| (details, private.unwrap_or_default()));
+        let parents_totals =
+            record.as_ref().map(|(it, _)| series::Totals { files: it.files, bytes: it.bytes });
+        self.begin_spot_check(attempt, parents_totals);
+        let parent = self.take_parent(attempt, record.as_ref());
         let map = self.cluster.ledger.map().await?;
         self.cluster.env.step("backup.pass_begins").await;
         let chunk_bytes = map.settings.chunk_bytes;
@@ -313,9 +313,8 @@ impl passes::Source for Reading<'_> {
             self.cluster.env.cores(),
         );
         let (pipes, progress) = (self.pipes.clone(), self.progress.clone());
-        let pinned = attempt.session.parent().map(|parent| &parent.snapshot);
         let mut survey = self.request.series.survey(&keys, &self.request.job, source.layout(), pinned);
-        let (trust, days) = (self.trust(pinned)?, self.days(pinned));
+        let (trust, days) = (self.trust(record.map(|(_, private)| private).as_ref())?, self.days(pinned));
         if self.request.checks_all && !trust.has_parents_privileges() {
             // This pass would compare nothing, while the job's own backups go on skipping files.
             self.observer.counters().failed_checks.fetch_add(1, Relaxed);
@@ -325,7 +324,7 @@ impl passes::Source for Reading<'_> {
                 sources: sources_of_changes(&self.request.cache_dir)?,
                 backup: writer.0,
                 parent_backup: pinned.map_or(0, |parent| parent.record.writer.0),
-                parent_files: pinned.and_then(|parent| Some(parent.record.open(&keys).ok()?.files)),
+                parent_files: parents_totals.map(|totals| totals.files),
                 is_dry_run: dry_run,
             });
         }

@@ -113,8 +113,7 @@ fn disk_of(entry: &Entry) -> Option<&[u8]> {
 
 /// Either may know of it alone: a guest without libvirt has no definition, and a record below level 7 doesn't say.
 fn name_decrypted(call: &Call, pinned: &Pinned, definition: &Definition, files: &[NewFile]) {
-    let private = pinned.snapshot.record.open_all(&pinned.tree.keys).ok().and_then(|(_, private)| private);
-    let recorded = private.unwrap_or_default().encrypted_disks;
+    let recorded = &pinned.private.encrypted_disks;
     for NewFile { entry, name, .. } in files {
         if recorded.iter().any(|it| it.as_bytes() == entry.name) || is_among(entry, &definition.encrypted) {
             let name = escape(name);

@@ -1,7 +1,7 @@
 //! Which paths a snapshot stands for.
 
 use cairn_core::Result;
-use cairn_format::{snapshot::Private, surroundings::Surroundings, tree::Kind};
+use cairn_format::{surroundings::Surroundings, tree::Kind};
 
 use super::{Depth, Pinned, SnapshotPath, Step, Walk};
 
@@ -11,13 +11,8 @@ pub(super) fn links_of(surroundings: &Surroundings) -> Vec<(SnapshotPath, Snapsh
 }
 
 impl Pinned {
-    fn private(&self) -> Private {
-        let opened = self.snapshot.record.open_all(&self.tree.keys);
-        opened.ok().and_then(|(_, private)| private).unwrap_or_default()
-    }
-
     pub fn surroundings(&self) -> Surroundings {
-        self.private().surroundings.unwrap_or_default()
+        self.private.surroundings.clone().unwrap_or_default()
     }
 
     /// Each named path that the snapshot has as a symlink, or behind one, with the path that its files are saved under.
@@ -36,7 +31,7 @@ impl Pinned {
     pub async fn covered_paths(&self) -> Result<Vec<SnapshotPath>> {
         let mut paths = self.paths();
         if let [folder] = &paths[..]
-            && self.private().is_stream
+            && self.private.is_stream
             && let Ok(Some(Kind::Directory(listing))) = self.tree.kind_at(folder).await
         {
             let (mut walk, mut dumps) =

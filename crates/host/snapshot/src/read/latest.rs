@@ -16,6 +16,7 @@ use cairn_format::{
     surroundings::{Omissions, Surroundings},
     tree::{Entry, Kind},
 };
+use cairn_ledger::Snapshot;
 use cairn_source::{filter::Filter, selection::names_a_descriptor};
 use futures::{
     StreamExt,
@@ -42,6 +43,7 @@ pub struct Wanted<'a> {
 }
 
 /// A snapshot of the host, decrypted.
+#[derive(Clone)]
 pub struct Candidate {
     pub id: SnapshotId,
     pub source: SourceId,
@@ -162,42 +164,16 @@ impl Wanted<'_> {
     /// `listed` has the oldest first.
     pub async fn find_among(
         &self,
-        listed: Vec<cairn_ledger::Snapshot>,
+        listed: Vec<Snapshot>,
         reader: ChunkReader,
         host: Option<String>,
         keys_of: impl Fn(&SnapshotRecord) -> Result<HostKeys>,
     ) -> Result<Latest> {
-        // Decrypted one by one, since a record may be large, and the first is most often the one.
-        let candidates = || {
-            let listed = listed.iter().rev();
-            let open = |snapshot: &cairn_ledger::Snapshot| -> Result<_> {
-                let keys = keys_of(&snapshot.record)?;
-                let (details, private) = snapshot.record.open_all(&keys)?;
-                let (source, time) = (snapshot.record.source, snapshot.record.time);
-                let is_single = details.files == 1 && details.paths.len() == 1;
-                let is_piped =
-                    details.paths.iter().all(|path| names_a_descriptor(Path::new(OsStr::from_bytes(path))));
-                let is_stream = is_piped || private.as_ref().map_or(is_single, |private| private.is_stream);
-                let (private, public) = (private.unwrap_or_default(), snapshot.public());
-                let (id, surroundings) = (snapshot.id, private.surroundings.clone().unwrap_or_default());
-                Ok(Candidate {
-                    id,
-                    source,
-                    time,
-                    details,
-                    private,
-                    is_complete: public.is_complete(),
-                    is_stream,
-                    place: public.place,
-                    writer: snapshot.record.writer,
-                    last_seen: public.comparison.map(|comparison| comparison.with).unwrap_or_default(),
-                    surroundings,
-                    keys,
-                })
-            };
-            listed.map(open).filter(|opened| opened.as_ref().map_or(true, |candidate| self.admits(candidate)))
-        };
-        let newest = candidates().next().ok_or_else(|| {
+        // Decoded one by one, since a record may be large, and the first is most often the one.
+        let open = |snapshot: &Snapshot| self.open(snapshot, &keys_of).transpose();
+        let candidates = || listed.iter().rev().filter_map(open);
+        let mut older = candidates();
+        let newest = older.next().ok_or_else(|| {
             let host = host.as_deref().unwrap_or("this host");
             match self.job {
                 _ if let Some(at) = self.at => {
@@ -223,7 +199,7 @@ impl Wanted<'_> {
             Saved { tree: Tree { env, reader, keys: candidate.keys, root }, markers }
         };
         let (newest_id, mut best) = (newest.id, None::<(Fit, Candidate)>);
-        for candidate in candidates().flatten() {
+        for candidate in [newest.clone()].into_iter().chain(older.flatten()) {
             let paths = Vec::from_iter(self.paths.iter().map(|path| candidate.behind(path)));
             let covers = paths.iter().all(|path| candidate.covers(path));
             let is_right_kind = !(self.is_guest && candidate.is_of_files());
@@ -280,7 +256,10 @@ impl Wanted<'_> {
         };
         let gaps = chosen.surroundings.coverage.clone().unwrap_or_default().gaps;
         let (mut others, mut rivals) = (Vec::new(), Vec::new());
-        for other in candidates().flatten().filter(|other| seen.insert(other.source)) {
+        for snapshot in listed.iter().rev() {
+            let is_unseen = !seen.contains(&snapshot.record.source);
+            let Some(Ok(other)) = is_unseen.then(|| open(snapshot)).flatten() else { continue };
+            seen.insert(other.source);
             let asked = || parse(&other.details.paths).filter(is_asked);
             let is_apart = |path: SnapshotPath| other.is_stream != chosen.is_stream || !given.covers(path);
             // The chosen one was given a folder above these, but may have left them out.
@@ -337,14 +316,45 @@ impl Wanted<'_> {
         (is_larger || is_elsewhere) && parse(&its.paths).any(touches)
     }
 
-    fn admits(&self, candidate: &Candidate) -> bool {
-        self.job.is_none_or(|job| is_called(job, candidate.private.job.as_deref(), candidate.source))
-            && self.series.is_none_or(|series| series == candidate.source)
-            && self.at.is_none_or(|at| candidate.time <= at)
+    /// `None` if it isn't of the job, series or time that is wanted.
+    fn open(
+        &self,
+        snapshot: &Snapshot,
+        keys_of: impl Fn(&SnapshotRecord) -> Result<HostKeys>,
+    ) -> Result<Option<Candidate>> {
+        let (record, keys) = (&snapshot.record, keys_of(&snapshot.record)?);
+        let name = record.open_job(&keys)?;
+        let is_wanted = self.job.is_none_or(|job| is_called(job, name.as_deref(), record.source))
+            && self.series.is_none_or(|series| series == record.source)
+            && self.at.is_none_or(|at| record.time <= at);
+        is_wanted.then(|| Candidate::open(snapshot, keys)).transpose()
     }
 }
 
 impl Candidate {
+    fn open(snapshot: &Snapshot, keys: HostKeys) -> Result<Self> {
+        let (details, private) = snapshot.record.open_all(&keys)?;
+        let is_single = details.files == 1 && details.paths.len() == 1;
+        let is_piped =
+            details.paths.iter().all(|path| names_a_descriptor(Path::new(OsStr::from_bytes(path))));
+        let is_stream = is_piped || private.as_ref().map_or(is_single, |private| private.is_stream);
+        let (private, public) = (private.unwrap_or_default(), snapshot.public());
+        Ok(Self {
+            id: snapshot.id,
+            source: snapshot.record.source,
+            time: snapshot.record.time,
+            details,
+            surroundings: private.surroundings.clone().unwrap_or_default(),
+            private,
+            is_complete: public.is_complete(),
+            is_stream,
+            place: public.place,
+            writer: snapshot.record.writer,
+            last_seen: public.comparison.map(|comparison| comparison.with).unwrap_or_default(),
+            keys,
+        })
+    }
+
     /// Whether its backup was given this path, or a folder above it, perhaps through a symlink.
     pub fn covers(&self, path: &SnapshotPath) -> bool {
         self.given().any(|given| given.contains(path))

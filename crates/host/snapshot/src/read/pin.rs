@@ -7,7 +7,7 @@ use cairn_core::{Error, ErrorKind, Result, SnapshotId, ensure, error};
 use cairn_env::Task;
 use cairn_format::{
     keys::HostKeys,
-    snapshot::{Details, SnapshotRecord},
+    snapshot::{Details, Private, SnapshotRecord},
 };
 use cairn_ledger::{Role, Snapshot};
 use cairn_ledger_client::{Lease, LedgerClient};
@@ -90,6 +90,8 @@ impl Choice {
 pub struct Pinned {
     pub snapshot: Snapshot,
     pub details: Details,
+    /// The default for a record of level 1.
+    pub private: Private,
     pub tree: Tree,
     /// The lease, and the task that renews it.
     pin: Option<(Arc<Mutex<Lease>>, Task<()>)>,
@@ -151,8 +153,8 @@ impl Pinned {
             );
             return lease.close().await.and(Err(refusal));
         };
-        let opened = keys_of(&snapshot.record).and_then(|keys| Ok((keys, snapshot.record.open(&keys)?)));
-        let (keys, details) = match opened {
+        let opened = keys_of(&snapshot.record).and_then(|keys| Ok((keys, snapshot.record.open_all(&keys)?)));
+        let (keys, (details, private)) = match opened {
             Ok(opened) => opened,
             Err(refusal) => return lease.close().await.and(Err(refusal)),
         };
@@ -160,14 +162,14 @@ impl Pinned {
         let tree = Tree { env: cluster.env.clone(), reader, keys, root: details.root };
         let lease = Arc::new(Mutex::new(lease));
         let keeper = cluster.env.spawn(keep_pinned(lease.clone(), id));
-        Ok(Self { snapshot, details, tree, pin: Some((lease, keeper)) })
+        Ok(Self { snapshot, details, private: private.unwrap_or_default(), tree, pin: Some((lease, keeper)) })
     }
 
     /// For a mirror, which keeps a forgotten snapshot for a while by itself.
     pub fn without_pin(snapshot: Snapshot, reader: ChunkReader, keys: HostKeys) -> Result<Self> {
-        let details = snapshot.record.open(&keys)?;
+        let (details, private) = snapshot.record.open_all(&keys)?;
         let tree = Tree { env: reader.env().clone(), reader, keys, root: details.root };
-        Ok(Self { snapshot, details, tree, pin: None })
+        Ok(Self { snapshot, details, private: private.unwrap_or_default(), tree, pin: None })
     }
 
     /// The paths that the backup was given.
