@@ -52,3 +52,45 @@ async fn a_read_of_an_export_waits_though_an_earlier_one_has_waited_in_vain() {
     store.0.store(1, Relaxed);
     assert!(read().await.is_ok());
 }
+
+/// An empty store that counts its questions, and answers none at once.
+#[derive(Default)]
+struct Counting(AtomicU64);
+
+impl ChunkSource for Counting {
+    fn locate<'a>(&'a self, ids: &'a [ChunkId]) -> BoxFuture<'a, Result<Vec<Vec<Place>>>> {
+        self.0.fetch_add(1, Relaxed);
+        tokio::task::yield_now().map(|()| Ok(vec![Vec::new(); ids.len()])).boxed()
+    }
+
+    fn read<'a>(&'a self, _: ObjectRef, _: &'a Ranges) -> BoxFuture<'a, Result<Scattered>> {
+        panic!("it has no packs")
+    }
+
+    fn locate_all<'a>(&'a self, ids: &'a [ChunkId]) -> BoxFuture<'a, Result<Vec<Vec<Place>>>> {
+        self.locate(ids)
+    }
+
+    fn client_level(&self) -> Level {
+        Level::NEWEST
+    }
+}
+
+#[tokio::test]
+async fn paths_that_lead_through_one_folder_share_its_read_and_no_failure_is_remembered() {
+    let store = Arc::new(Counting::default());
+    let env = Env::new(OsRuntime::current(), Arc::new(Silent(0.into())));
+    let (source, patience) = (Source::Other(store.clone()), Duration::from_secs(600));
+    let shared = Shared { env, source, position: Mutex::default(), patience, ways: Mutex::default() };
+    let (reader, key) = (ChunkReader::over(shared.into()), cairn_format::keys::Key([1; 32]));
+    let keys = HostKeys::new(key, key);
+    let listing = Chunk::tree(&keys, Vec::new(), Bytes::new()).reference;
+    let questions_of = async |paths| {
+        let reads = (0..paths).map(|_| reader.read_on_the_way(&keys, listing));
+        assert!(futures::future::join_all(reads).await.iter().all(Result::is_err));
+        store.0.swap(0, Relaxed)
+    };
+    let for_one = questions_of(1).await;
+    assert!(for_one > 0);
+    assert_eq!(questions_of(20).await, for_one);
+}

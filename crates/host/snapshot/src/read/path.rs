@@ -39,6 +39,11 @@ impl SnapshotPath {
         parent
     }
 
+    /// This path, its parent, and so on up to `/`.
+    pub fn upwards(&self) -> impl Iterator<Item = Self> + use<> {
+        std::iter::successors(Some(self.clone()), |path| (!path.0.is_empty()).then(|| path.parent()))
+    }
+
     pub fn join(&self, name: &[u8]) -> Self {
         Self([&self.0[..], b"/", name].concat())
     }
@@ -72,7 +77,12 @@ impl SnapshotPath {
 /// The order of a walk: a folder's contents come straight after it.
 impl Ord for SnapshotPath {
     fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-        self.components().cmp(other.components())
+        let (own, other) = (&self.0, &other.0);
+        let equal_words = own.as_chunks::<8>().0.iter().zip(other.as_chunks().0).take_while(|(a, b)| a == b);
+        let start = 8 * equal_words.count();
+        // A slash ends a name, and so comes before any other byte.
+        let rank = |&byte: &u8| (byte != b'/', byte);
+        own[start..].iter().map(rank).cmp(other[start..].iter().map(rank))
     }
 }
 
@@ -97,4 +107,14 @@ fn paths_are_normalised_and_sort_as_a_walk_meets_them() {
     let [a, a_b, a_dash] = ["/a", "/a/b", "/a-"].map(|text| parse(text).unwrap());
     assert!(a < a_b && a_b < a_dash);
     assert!(a.contains(&a_b) && a.contains(&a) && !a.contains(&a_dash) && SnapshotPath::root().contains(&a));
+}
+
+#[test]
+fn paths_sort_by_their_names_wherever_they_differ() {
+    let ends = ["", "/a", "/a/b", "-", "-/a", "0", "\u{1}", "é", "/aaaaaaaaaaaaaaaaaaaa"];
+    let texts = (1..20).flat_map(|len| ends.map(|end| "a".repeat(len) + end)).chain(["/".into()]);
+    let paths = Vec::from_iter(texts.map(|text| SnapshotPath::parse(text.as_bytes()).unwrap()));
+    for (one, other) in paths.iter().flat_map(|one| paths.iter().map(move |other| (one, other))) {
+        assert_eq!(one.cmp(other), one.components().cmp(other.components()), "{one} and {other}");
+    }
 }

@@ -1,10 +1,16 @@
 //! Second views of a folder, such as a bind mount in a jail. A snapshot holds each in full, at little cost, but a
 //! restored host has room for only one copy.
 
+use std::collections::HashSet;
+
 use cairn_format::tree::Kind;
 use cairn_source::patterns::{Patterns, Progress};
+use futures::{StreamExt, stream};
 
 use super::{Change, Pinned, SnapshotPath, Tree, diff};
+
+/// Each takes a few round trips, and a host may have one for each of its accounts.
+const VIEWS_AT_ONCE: usize = 16;
 
 pub struct View {
     pub path: SnapshotPath,
@@ -27,28 +33,29 @@ impl Pinned {
 }
 
 /// Those of the `views` whose files all come back through their origins.
-pub async fn spare_among(
+pub async fn spare_among<'a>(
     tree: &Tree,
-    views: &[View],
+    views: &'a [View],
     chosen: &[SnapshotPath],
     excluded: Option<&Patterns>,
 ) -> Vec<View> {
     let is_restored = |path| chosen.is_empty() || chosen.iter().any(|chosen| chosen.contains(path));
-    let mut spare = Vec::new();
-    for View { path, origin } in views {
-        if is_restored(path)
+    let points = HashSet::<_>::from_iter(views.iter().map(|view| &view.path));
+    let may_be_spare = |View { path, origin }: &&'a View| {
+        is_restored(path)
             && is_restored(origin)
             && excluded.is_none_or(|patterns| {
                 reach(patterns, origin).is_some_and(|there| Some(there) == reach(patterns, path))
             })
             && !chosen.iter().any(|chosen| path.contains(chosen))
-            && !views.iter().any(|other| other.path.contains(origin))
-            && adds_nothing(tree, path, origin).await == Some(true)
-        {
-            spare.push(View { path: path.clone(), origin: origin.clone() });
-        }
-    }
-    spare
+            && !origin.upwards().any(|above| points.contains(&above))
+    };
+    let judge = async |View { path, origin }: &View| {
+        let is_spare = adds_nothing(tree, path, origin).await == Some(true);
+        is_spare.then(|| View { path: path.clone(), origin: origin.clone() })
+    };
+    let verdicts = Vec::from_iter(views.iter().filter(may_be_spare).map(judge));
+    stream::iter(verdicts).buffered(VIEWS_AT_ONCE).filter_map(std::future::ready).collect().await
 }
 
 /// How far the patterns have matched inside the folder. `None` if they exclude it.
