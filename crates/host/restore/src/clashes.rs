@@ -12,13 +12,13 @@ use cairn_snapshot::read::{Change, Depth, SnapshotPath, Tree, View, Walk, change
 
 use super::{
     selection::{Position, Selection},
-    twins::{is_within, upwards},
+    twins::is_within,
 };
 
 /// Whether the backup has recorded that both paths of `twin` were one folder.
 pub fn is_recorded(twin: &View, views: &BTreeMap<SnapshotPath, SnapshotPath>) -> bool {
     let source = |path: &SnapshotPath| {
-        let view = upwards(path).find_map(|above| views.get(&above).cloned().map(|origin| (above, origin)));
+        let view = path.upwards().find_map(|above| views.get(&above).cloned().map(|origin| (above, origin)));
         path.behind(view.as_slice()).unwrap_or_else(|| path.clone())
     };
     source(&twin.path) == source(&twin.origin)
@@ -47,7 +47,7 @@ pub async fn find(
             origin.behind(&[(above, twin)])
         };
         let others =
-            Vec::from_iter([origin.clone()].into_iter().chain(upwards(origin).filter_map(through_twin)));
+            Vec::from_iter([origin.clone()].into_iter().chain(origin.upwards().filter_map(through_twin)));
         for other in others.into_iter().filter(|other| other != path && is_restored(other)) {
             let are_whole = named.is_empty() || is_within(path, &named) && is_within(&other, &named);
             match differ(tree, [path, &other], are_whole).await {

@@ -63,7 +63,7 @@ use cairn_source::patterns::Patterns;
 use futures::future::try_join_all;
 
 use self::{
-    aside::Leftovers,
+    aside::{Leftovers, Tops},
     caution::KeyNames,
     moved::LinkFinder,
     pass::{Deletion, Job},
@@ -161,8 +161,8 @@ pub async fn restore(
         report(Notice::Problem(Problem { path, error }));
     }
     let writable_ways = twins::pass_over_read_only(target, tree, backed_up, &mut selection).await;
-    let is_chosen = |named: &&SnapshotPath| chosen.is_empty() || chosen.iter().any(|it| it.contains(named));
-    let tops = Vec::from_iter(chosen.iter().chain(backed_up.iter().filter(is_chosen)).cloned());
+    let is_chosen = |named: &&SnapshotPath| chosen.is_empty() || twins::is_within(named, &selection.chosen);
+    let tops = Tops::new(chosen.iter().chain(backed_up.iter().filter(is_chosen)).cloned().collect());
     let leftovers = Leftovers { is_dry, is_guarded: request.guard.is_some(), tops, ..Leftovers::default() };
     let removes_folders = request.delete_except.is_some() && overwrite.changes_folders();
     let mut job = Job {
@@ -204,7 +204,7 @@ pub async fn restore(
         twins.extend(twins::ends_of(
             target,
             prefix,
-            BTreeSet::from_iter(backed_up.iter().flat_map(twins::upwards)),
+            BTreeSet::from_iter(backed_up.iter().flat_map(SnapshotPath::upwards)),
         ));
         twins.retain(|twin| twin.path.behind(&selection.links).is_none());
         unsaved.new_places.extend(twins.iter().map(|twin| twin.origin.clone()));

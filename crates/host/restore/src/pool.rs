@@ -1,9 +1,9 @@
 //! The tasks and threads that take batches from a walk to the target.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     mem,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -123,6 +123,7 @@ impl<S: Source> Pool<S> {
                     self.write_late(to_write, &mut report).await?;
                 }
                 self.link(links, &mut report).await?;
+                self.settle_databases(&closings, &mut report).await?;
                 if !closings.is_empty() {
                     self.finish(|worker| worker.close(closings), &mut report).await?;
                 }
@@ -376,6 +377,41 @@ impl<S: Source> Pool<S> {
             self.write_late(copies.into_iter().map(Link::into_copy).collect(), report).await?;
         }
         Ok(())
+    }
+
+    /// Does ahead of the closings, and on several threads, what takes most of their time. A folder's databases stay on one
+    /// thread, since a snapshot may have that folder under two paths.
+    async fn settle_databases(
+        self: &Arc<Self>,
+        closings: &[Closing],
+        report: &mut impl FnMut(Notice),
+    ) -> Result<()> {
+        let (mut shares, mut folders) = (vec![Vec::new(); self.threads], HashMap::new());
+        for closing in closings {
+            let (place, reached) = match closing {
+                Closing::Folder(place, _) => (place, None),
+                Closing::Reached(place, name) => (place, Some(name)),
+                Closing::LostEntries(..) => break,
+            };
+            if let Some(entered) = place.entered.get().filter(|it| it.has_databases.load(Relaxed)) {
+                let next = folders.len() % self.threads;
+                shares[*folders.entry(entered.identity).or_insert(next)]
+                    .push((place.clone(), reached.cloned()));
+            }
+        }
+        let start = |share: Vec<(Arc<Place>, Option<Vec<u8>>)>| {
+            self.work(move |worker| {
+                share
+                    .iter()
+                    .try_for_each(|(place, reached)| worker.settle_databases(place, reached.as_deref()))
+            })
+        };
+        let mut outcome = Ok(());
+        // After a failure too, so that no thread is at work when all is put back.
+        for settling in Vec::from_iter(shares.into_iter().take(folders.len()).map(start)) {
+            outcome = outcome.and(settling.await.map(|done| done.notices.into_iter().for_each(&mut *report)));
+        }
+        outcome
     }
 
     /// Restores files whose turn in the walk has passed.

@@ -15,7 +15,10 @@ use std::{
 use cairn_snapshot::approach::real_path;
 use cairn_snapshot::read::{SnapshotPath, Tree, View, spare_among};
 use cairn_source::mounts::{Role, Table};
-use rustix::fs::{self, AtFlags, Mode, OFlags};
+use rustix::{
+    fs::{self, AtFlags, FileType, Mode, OFlags},
+    io::Errno,
+};
 
 use super::{
     detour::{is_in_place, resolve, route},
@@ -29,8 +32,8 @@ const ANY_NAME: &[u8] = b"\0\0\0\0\0\0\0";
 /// `views` that are still mounted. In place, an origin may lie outside the prefix.
 pub fn find(target: &Path, prefix: &SnapshotPath, named: &[SnapshotPath], views: &[View]) -> Vec<View> {
     let Some(target) = Target::open(target, prefix) else { return Vec::new() };
-    let mut twins = BTreeSet::new();
-    for path in named {
+    let (mut twins, mut plain) = (BTreeSet::new(), prefix.clone());
+    for path in named.iter().filter(|path| target.may_pass_link(path, &mut plain)) {
         twins.extend(target.real_place(path).filter(|real| real != path).map(|real| (path.clone(), real)));
     }
     let saved = BTreeSet::from_iter(named.iter().chain(twins.iter().map(|(_, real)| real)).cloned());
@@ -53,8 +56,8 @@ pub fn ends_of(
     paths: impl IntoIterator<Item = SnapshotPath>,
 ) -> Vec<View> {
     let Some(target) = Target::open(target, prefix) else { return Vec::new() };
-    let mut ends = Vec::new();
-    for path in paths {
+    let (mut ends, mut plain) = (Vec::new(), prefix.clone());
+    for path in paths.into_iter().filter(|path| target.may_pass_link(path, &mut plain)) {
         let on_machine = target.path_on_machine(&path).filter(|_| prefix.contains(&path));
         let for_kernel = on_machine.and_then(|path| target.place_of(&path.canonicalize().ok()?));
         let origins = BTreeSet::from_iter(target.real_place(&path).into_iter().chain(for_kernel));
@@ -127,13 +130,7 @@ pub fn own(selection: &mut Arc<Selection>) -> &mut Selection {
 }
 
 pub fn is_within(path: &SnapshotPath, folders: &BTreeSet<SnapshotPath>) -> bool {
-    upwards(path).any(|folder| folders.contains(&folder))
-}
-
-/// The path, its parent, and so on up to `/`.
-pub fn upwards(path: &SnapshotPath) -> impl Iterator<Item = SnapshotPath> + use<> {
-    let above = |path: &SnapshotPath| (*path != SnapshotPath::root()).then(|| path.parent());
-    std::iter::successors(Some(path.clone()), above)
+    path.upwards().any(|folder| folders.contains(&folder))
 }
 
 struct Target<'a> {
@@ -209,6 +206,25 @@ impl<'a> Target<'a> {
 
     fn below(&self, route: &[u8]) -> Option<SnapshotPath> {
         SnapshotPath::parse(&[b"/", self.prefix.relative(), b"/", route].concat()).ok()
+    }
+
+    /// `plain` lies at or beneath the prefix, and has no symlink on its way. It moves on towards `path`, so that paths in
+    /// their order take one call for each new name.
+    fn may_pass_link(&self, path: &SnapshotPath, plain: &mut SnapshotPath) -> bool {
+        if !self.prefix.contains(path) {
+            return true;
+        }
+        while !plain.contains(path) {
+            plain.pop();
+        }
+        for name in path.components().skip(plain.components().count()) {
+            match fs::statat(&self.folder, route(self.prefix, &plain.join(name)), AtFlags::SYMLINK_NOFOLLOW) {
+                Ok(found) if !FileType::from_raw_mode(found.st_mode).is_symlink() => plain.push(name),
+                Err(Errno::NOENT | Errno::NOTDIR) => return false,
+                _ => return true,
+            }
+        }
+        false
     }
 
     /// The path without symlinks at which a restore would put `path`.

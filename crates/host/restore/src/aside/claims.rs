@@ -11,7 +11,7 @@ use std::{
 };
 
 use cairn_sys::{Lockable, is_byte_marked};
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use rustix::fs::{self, Mode, OFlags};
 
 /// Each takes a descriptor. A restore that needs more claims its whole target.
@@ -26,12 +26,12 @@ pub enum Reach {
 
 /// The folders that this restore has claimed, by device and inode.
 #[derive(Default)]
-pub struct Claims(Mutex<HashMap<(u64, u64), Lockable>>);
+pub struct Claims(RwLock<HashMap<(u64, u64), Lockable>>);
 
 impl Claims {
     /// A folder that we can't read or lock has no file that we could set aside, and so goes without.
     pub fn add(&self, target: BorrowedFd, folder: BorrowedFd, reach: Reach) {
-        let mut held = self.0.lock();
+        let mut held = self.0.write();
         let (folder, reach) = if held.len() < MOST_CLAIMS { (folder, reach) } else { (target, Reach::Tree) };
         if let Some((identity, opened)) = open(folder, ".", OFlags::RDONLY) {
             let _ = held.entry(identity).or_insert_with(|| File::from(opened).into()).mark_byte(reach as u32);
@@ -40,7 +40,7 @@ impl Claims {
 
     /// Whether another restore has claimed this folder, or a tree that has it.
     pub fn is_anothers(&self, folder: BorrowedFd) -> bool {
-        let held = self.0.lock();
+        let held = self.0.read();
         let is_claimed = |(identity, opened): &((u64, u64), OwnedFd), reach: Reach| {
             // Our own claim is invisible only through the descriptor that holds it.
             let asking = held.get(identity).map_or(opened.as_fd(), |own| own.as_fd());

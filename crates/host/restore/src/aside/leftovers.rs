@@ -22,6 +22,7 @@ use super::{
     is_closed_folder,
     maker::{closed_name, is_abandoned, is_own},
     move_to_free, open_any_closed, quietly, record,
+    tops::Tops,
 };
 use crate::{
     names,
@@ -48,7 +49,7 @@ pub struct Leftovers {
     /// So does a restore that may change nothing but what its undo point holds. For that they are a problem.
     pub is_guarded: bool,
     /// The paths at and below which it restores.
-    pub tops: Vec<SnapshotPath>,
+    pub tops: Tops,
     pub notices: Mutex<Vec<Notice>>,
     /// The files, or whole SQLite databases, whose earlier versions couldn't be put back.
     pub disputed: RwLock<HashSet<NameInFolder>>,
@@ -77,18 +78,12 @@ impl Leftovers {
     }
 
     fn restores(&self, folder: &Place) -> bool {
-        folder.role != Role::Above || {
-            let path = folder.path();
-            self.tops.iter().any(|top| top.contains(&path))
-        }
+        folder.role != Role::Above || self.tops.cover(&folder.path())
     }
 
     /// Whoever puts files back here later would take back some of this restore.
     fn is_at_stake(&self, folder: &Place) -> bool {
-        self.restores(folder) || {
-            let path = folder.path();
-            self.tops.iter().any(|top| top.parent() == path)
-        }
+        self.restores(folder) || self.tops.names_in(&folder.path()).next().is_some()
     }
 
     /// Whether this closed folder would later take back some of this restore. In a folder that only leads to a path, most don't.
@@ -97,9 +92,7 @@ impl Leftovers {
         if self.restores(place) {
             return true;
         }
-        let path = place.path();
-        let beside = self.tops.iter().filter(|top| top.parent() == path);
-        let chosen = beside.filter_map(|top| top.components().last());
+        let chosen = self.tops.names_in(&place.path());
         let chosen = HashSet::<&[u8]>::from_iter(chosen.flat_map(|name| [name, sqlite::split(name).0]));
         let has_one = || -> io::Result<bool> {
             let records = record::list(open_any_closed(folder, name)?.0.as_fd())?;

@@ -13,6 +13,7 @@ mod leftovers;
 mod maker;
 mod putting_back;
 mod record;
+mod tops;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -39,6 +40,7 @@ pub use self::{
     ending::Ending,
     leftovers::Leftovers,
     record::{Outline, Reason},
+    tops::Tops,
 };
 use crate::{
     displace::{self, Keeps},
@@ -63,6 +65,8 @@ pub struct Aside {
     /// The free space of each device, when it was first asked.
     first_free_bytes: Mutex<HashMap<u64, u64>>,
     folders: Mutex<Folders>,
+    /// A folder's inode chooses the one that is held while its closed folder is made. It is taken before any other lock.
+    making: [Mutex<()>; 31],
     /// The files that the pass has added. They stay if it fails.
     pub added: AtomicU64,
     /// Those and the folders that it has made, if `--overwrite` would have a second pass spare them.
@@ -87,7 +91,7 @@ struct Holder {
 
 impl Aside {
     pub fn new(unique_number: u64, is_whole_target: bool, progress: Arc<Progress>) -> Self {
-        let (is_stopped, held_bytes, first_free_bytes, folders, added, made) = Default::default();
+        let (is_stopped, held_bytes, first_free_bytes, folders, making, added, made) = Default::default();
         let name = maker::closed_name(unique_number);
         Self {
             name,
@@ -97,6 +101,7 @@ impl Aside {
             held_bytes,
             first_free_bytes,
             folders,
+            making,
             added,
             made,
         }
@@ -304,11 +309,10 @@ impl Aside {
     }
 
     fn make_closed(&self, folder: &Folder) -> io::Result<()> {
-        let mut folders = self.folders.lock();
-        if folders.by_identity.contains_key(&folder.entered().identity) {
+        if self.holds_in(folder) {
             return Ok(());
         }
-        if folders.is_damaged || folder.place.depth > DEEPEST || !folder.knows_writers() {
+        if self.folders.lock().is_damaged || folder.place.depth > DEEPEST || !folder.knows_writers() {
             return Err(self.stop());
         }
         if folder.entered().is_locked {
@@ -318,7 +322,7 @@ impl Aside {
         let lacks_one = |above: &&Arc<Place>| {
             above.entered.get().is_some_and(|entered| {
                 entered.identity.0 == folder.entered().identity.0
-                    && !folders.by_identity.contains_key(&entered.identity)
+                    && !self.folders.lock().by_identity.contains_key(&entered.identity)
                     && self.restores(above)
             })
         };
@@ -328,17 +332,35 @@ impl Aside {
             if let Ok(above) = folder.other(above)
                 && !above.entered().is_locked
             {
-                let _no_other_change_of_mode = above.entered().is_shut.lock();
-                match quietly(above.as_fd(), || self.make_one(&above)) {
-                    Ok(()) => folders.add(&above),
-                    Err(Errno::ACCESS | Errno::PERM | Errno::ROFS | Errno::NOTSUP) => {}
+                let make = || {
+                    let _no_other_change_of_mode = above.entered().is_shut.lock();
+                    quietly(above.as_fd(), || self.make_one(&above))
+                };
+                match self.add_holder(&above, make) {
+                    Ok(()) | Err(Errno::ACCESS | Errno::PERM | Errno::ROFS | Errno::NOTSUP) => {}
                     Err(_) => return Err(self.stop()),
                 }
             }
         }
-        self.make_one(folder).map_err(|errno| self.unless_forbidden(errno))?;
-        folders.add(folder);
-        Ok(())
+        self.add_holder(folder, || self.make_one(folder)).map_err(|errno| self.unless_forbidden(errno))
+    }
+
+    /// Has one thread `make` the closed folder. That takes long, so threads in other folders go on meanwhile.
+    fn add_holder(
+        &self,
+        folder: &Folder,
+        make: impl FnOnce() -> rustix::io::Result<()>,
+    ) -> rustix::io::Result<()> {
+        let identity = folder.entered().identity;
+        let _turn = self.making[identity.1 as usize % self.making.len()].lock();
+        if self.holds_in(folder) {
+            return Ok(());
+        }
+        make()?;
+        let mut folders = self.folders.lock();
+        folders.by_identity.insert(identity, Holder { place: folder.place.clone(), emptied: Vec::new() });
+        // Whoever has met damage meanwhile may have found no holder, and so not have stopped the pass.
+        if folders.is_damaged { Err(Errno::CANCELED) } else { Ok(()) }
     }
 
     fn make_one(&self, folder: &Folder) -> rustix::io::Result<()> {
@@ -352,13 +374,6 @@ impl Aside {
             return Ok(());
         }
         fs::unlinkat(folder, &self.name, AtFlags::REMOVEDIR).and(Err(Errno::NOTSUP))
-    }
-}
-
-impl Folders {
-    fn add(&mut self, folder: &Folder) {
-        let holder = Holder { place: folder.place.clone(), emptied: Vec::new() };
-        self.by_identity.insert(folder.entered().identity, holder);
     }
 }
 
