@@ -337,17 +337,19 @@ fn possible_losses(past: &Past, before: &Past, now: Timestamp) -> Vec<Loss> {
 fn own_shares<const NIGHTS: usize>(
     parts: BTreeMap<&Path, [Option<Totals>; NIGHTS]>,
 ) -> BTreeMap<&Path, [Totals; NIGHTS]> {
-    let mut own: BTreeMap<&Path, [Totals; NIGHTS]> = BTreeMap::new();
+    let mut own: Vec<(&Path, [Totals; NIGHTS])> = Vec::new();
+    // Where those are that the last lies in. In sorted order, a path comes just before all those inside it.
+    let mut outers = Vec::<usize>::new();
     for (path, totals) in parts {
         let totals = totals.map(Option::unwrap_or_default);
-        if let Some(above) = path.ancestors().find(|above| own.contains_key(above)) {
-            own.entry(above).and_modify(|sums| {
-                *sums = std::array::from_fn(|night| combine(sums[night], totals[night], u64::saturating_sub));
-            });
+        while outers.pop_if(|outer| !path.starts_with(own[*outer].0)).is_some() {}
+        if let Some((_, sums)) = outers.last().map(|&outer| &mut own[outer]) {
+            *sums = std::array::from_fn(|night| combine(sums[night], totals[night], u64::saturating_sub));
         }
-        own.insert(path, totals);
+        outers.push(own.len());
+        own.push((path, totals));
     }
-    own
+    own.into_iter().collect()
 }
 
 /// The peak of a part that `had` so much in the snapshot which recorded `peak`. That is less than was left if some of it counts

@@ -80,9 +80,11 @@ pub struct KeysBefore {
 /// A named link that goes unrecorded only makes a restore more careful. One above the named paths is recorded twice: with its
 /// end, and with none, which says that it was a link at all.
 fn followed_links(paths: &[PathBuf], filter: &Filter, mounts: &Mounts) -> BTreeSet<u64> {
-    let is_above = |folder: &&Path| paths.binary_search_by(|path| path.as_path().cmp(folder)).is_err();
-    let above = paths.iter().flat_map(|path| path.ancestors().skip(1).take_while(is_above));
-    let above = BTreeSet::from_iter(above.map(Path::to_owned));
+    let is_above = |folder: &Path| paths.binary_search_by(|path| path.as_path().cmp(folder)).is_err();
+    let mut above = BTreeSet::new();
+    for path in paths {
+        let _ = path.ancestors().skip(1).all(|folder| is_above(folder) && above.insert(folder.to_owned()));
+    }
     let mut named = Vec::from_iter(paths.iter().filter(|path| !filter.exact.contains(*path)).chain(&above));
     if mounts.ensure_all_answer(named.iter().copied()).is_err() {
         named.retain(|path| !mounts.is_on_a_server(path));
