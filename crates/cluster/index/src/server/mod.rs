@@ -20,6 +20,7 @@ use cairn_env::{Disk, Router};
 use cairn_ledger::{Replica, messages::Contend, slowness::Part};
 use cairn_ledger_client::LedgerClient;
 use cairn_store_client::Objects;
+use futures::future::OptionFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -54,6 +55,9 @@ const LOCATE_PATIENCE: Duration = Duration::from_secs(5);
 const CONTENTION_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the memory that searches of the segments take.
 const SEARCHES_AT_ONCE: usize = 4;
+/// So many lookups for each core read tables at once. Each takes threads, and hundreds of those would leave no time on the cores
+/// for any other request. A restore's questions don't wait among them.
+const READING_LOOKUPS_A_CORE: usize = 8;
 /// A batch must wait for a thread, which on a busy machine takes as long as this many reads of a slow SSD.
 const BATCH_OVERHEAD_BLOCKS: u64 = 8;
 /// A server with at most one range in this many fetches a delta only when a request needs it.
@@ -95,6 +99,7 @@ pub struct IndexServer {
     /// Signals that a lookup has met a claim.
     contention: Notify,
     searches: Semaphore,
+    reading_lookups: Semaphore,
     /// In the map of this version.
     groups_out_of_reach: Mutex<(u64, BTreeSet<cairn_core::GroupId>)>,
 }
@@ -129,6 +134,7 @@ impl IndexServer {
             claims: Mutex::new(Claims::new(ledger.env().random())),
             contention: Notify::new(),
             searches: Semaphore::new(SEARCHES_AT_ONCE),
+            reading_lookups: Semaphore::new(READING_LOOKUPS_A_CORE * ledger.env().cores()),
             groups_out_of_reach: Mutex::default(),
         });
         router.on(&server, Self::lookup);
@@ -199,7 +205,7 @@ impl IndexServer {
                 let (visible, may_lag) = (visible(served), question.is_last_resort && !coverage.is_hampered);
                 (coverage.is_warm && (visible >= question.position || may_lag)).then_some(visible)
             };
-            let Findings { searched, places } = self.find(&keys, reach).await?;
+            let Findings { searched, places } = self.find(&keys, reach, Some(&self.reading_lookups)).await?;
             let answers = self.offered(keys.len(), places);
             // A claim outlasts its upload by up to a minute, so only those on chunks that weren't found are worth a wait.
             if is_lazy && met.is_empty() {
@@ -271,7 +277,7 @@ impl IndexServer {
             };
             self.wait_for_ranges(&keys, arrival, deadline, lags).await;
             let reach = |Served { coverage, .. }: &Served| is_ready(coverage).then_some(coverage.complete);
-            let findings = self.find(&keys, reach).await?;
+            let findings = self.find(&keys, reach, None).await?;
 
             let ledger = self.replica.read();
             if ledger.last_retirement() == retirement {
@@ -366,7 +372,12 @@ impl IndexServer {
     }
 
     /// Searches all that is loaded. The search of a range counts as complete if `reach` gives a position for it.
-    async fn find(&self, keys: &Arc<[Key]>, reach: impl Fn(&Served) -> Option<Position>) -> Result<Findings> {
+    async fn find(
+        &self,
+        keys: &Arc<[Key]>,
+        reach: impl Fn(&Served) -> Option<Position>,
+        queue: Option<&Semaphore>,
+    ) -> Result<Findings> {
         let (mut probe, mut searched) = (Probe::default(), Vec::new());
         for served in &self.state.read().ranges {
             let stretch = served.stretch(keys);
@@ -379,6 +390,7 @@ impl IndexServer {
         if to_read.is_empty() {
             return Ok(Findings { searched, places: found });
         }
+        let _turn = OptionFuture::from(queue.map(Semaphore::acquire)).await;
         let (busy, blocks) = (self.replica.meters().begin(Part::Ssd, 0), to_read.len());
         match reads::read_all(&self.segments.env, keys, to_read).await {
             Ok(places) => {

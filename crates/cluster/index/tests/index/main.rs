@@ -2,6 +2,7 @@
 
 mod claiming;
 mod consolidating;
+mod crowding;
 mod damage;
 mod known_issues;
 mod serving;
