@@ -6,6 +6,6 @@
 
 **Cause.** The copies failed at writeback and left the cache. QEMU is told never to flush a scratch image, and Cairn didn't either, so nobody heard of the error.
 
-**Fix.** After the last read the keeper syncs each scratch file through its own descriptor, and an error fails the backup. That costs writing out what the guest overwrote. A stage is emptied first, so its check writes no data.
+**Fix.** After the last read the keeper syncs each scratch file through its own descriptor, and an error fails the backup. Each file is [emptied first](scratch-sync-holds-guests.md), so its check writes no data.
 
 **Test.** `a_scratch_disk_that_loses_a_write_fails_the_backup`, in `crates/cairn/tests/vm/faults.rs`.

@@ -13,5 +13,6 @@ mod parts;
 mod places;
 mod restoring;
 mod rig;
+mod slow_scratch;
 mod stores;
 mod turns;

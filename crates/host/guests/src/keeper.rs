@@ -113,6 +113,8 @@ enum Progress {
 enum Word {
     Shown(Moment),
     Filled,
+    /// The guest has its disks to itself again, and the scratch space is free.
+    Released,
     /// But for the disks of these names.
     Held(Vec<String>),
     Ended {
@@ -181,13 +183,16 @@ impl Keeper {
     }
 
     /// Call this after the last read. Unless it succeeds, what was read may be of any later time.
-    /// So may the disks whose names it returns.
-    pub fn confirm(&mut self) -> Result<Vec<String>> {
+    /// So may the disks whose names it returns. It calls `released` if a running guest is released before the answer is known.
+    pub fn confirm(&mut self, released: impl Fn()) -> Result<Vec<String>> {
         let _ = send(self.line.get_ref(), &Progress::Read);
-        let Word::Held(changed) = self.hear()? else {
-            unreachable!("a keeper then says whether its moment held")
-        };
-        Ok(changed)
+        loop {
+            match self.hear()? {
+                Word::Released => released(),
+                Word::Held(changed) => return Ok(changed),
+                _ => unreachable!("a keeper then says whether its moment held"),
+            }
+        }
     }
 
     /// Waits until the guest is released. Returns why the keeper gave the backup up, and why something is left over.
@@ -229,6 +234,10 @@ impl Backup {
     /// The moment didn't hold for these disks, which the guest doesn't run from.
     pub fn note_changed(&mut self, file_names: Vec<String>) {
         self.changed = file_names;
+    }
+
+    pub fn note_released(&self) {
+        let _ = send(io::stdout(), &Word::Released);
     }
 
     /// Says that the moment has held, and returns whether the backup is known to have committed it.

@@ -102,15 +102,21 @@ pub fn keep(machine: &dyn Machine, order: &Order, scratch: &Scratch, backup: &mu
     let disks = drives.into_iter().map(disk).collect::<Result<Vec<_>>>()?;
     ensure!(!disks.is_empty(), Invalid, "the guest has no disk");
     origin::check_is_same_guest(order, &disks.iter().filter_map(Disk::origin).collect())?;
-    let was_read = show(machine, &disks, order, scratch, backup);
-    let Ok(Some(views)) = was_read else {
+    let was_read = show(machine, &disks, order, scratch, backup).and_then(|read| {
+        let Some((views, stages)) = read else { return Ok(false) };
+        // Neither the guest nor the next one's room waits for the commit. If this fails, the caller's attempt tells why.
+        release_with_room(machine, scratch, &views);
+        backup.note_released();
+        // Nor do they wait for these syncs, which take seconds on a busy disk.
+        let mut files = views.iter().map(|view| &view.scratch_image).chain(stages.iter().map(Stage::file));
+        files.try_for_each(|file| scratch.check_written(file)).map(|()| true)
+    });
+    if !matches!(was_read, Ok(true)) {
         remove_bitmaps(machine, &disks, order, |disk| {
             [disk.new.bitmap.clone(), witness::of(&disk.new.bitmap)]
         });
         return was_read.map(drop);
-    };
-    // Neither the guest nor the next one's room waits for the commit. If this fails, the caller's attempt tells why.
-    release_with_room(machine, scratch, &views);
+    }
     // A backup that says nothing more may still have committed, so then both bitmaps stay.
     if backup.confirm() {
         remove_bitmaps(machine, &disks, order, |disk| {
@@ -133,14 +139,14 @@ fn remove_bitmaps<'d, Names: IntoIterator<Item: AsRef<str>>>(
     }
 }
 
-/// Shows the backup the disks at one moment. Returns their views if it has read them, and they were held until then.
+/// Shows the backup the disks at one moment. Returns their views and stages if it has read them, and they were held until then.
 fn show(
     machine: &dyn Machine,
     disks: &[Disk],
     order: &Order,
     scratch: &Scratch,
     backup: &mut Backup,
-) -> Result<Option<Vec<View>>> {
+) -> Result<Option<(Vec<View>, Vec<Stage>)>> {
     let mut resting = Resting::new(order, scratch);
     let mut beside = machine.beside(order, &mut resting)?;
     beside.unreadable.extend(order.without_skipped(machine.unreadable()?));
@@ -150,7 +156,7 @@ fn show(
     let actions = Vec::from_iter(disks.iter().filter(|_| !order.is_dry_run).flat_map(Disk::add_bitmap));
     let held = machine.call("transaction", json!({"actions": actions})).and_then(|_| hold());
     let Held { socket, views } = held.inspect_err(|_| _ = agent::thaw(machine, scratch))?;
-    let relay = Relay::new();
+    let (relay, mut stages) = (Relay::new(), BTreeMap::new());
     let was_read = watching_room(machine, disks, &views, scratch, &relay, || {
         let thawed = agent::thaw(machine, scratch);
         migration::lift_bar(machine)?;
@@ -162,7 +168,6 @@ fn show(
             let _ = witness::mark_end(machine, disk);
         }
         let frozen = frozen.and_then(|frozen| thawed.map(|()| frozen));
-        let mut stages = BTreeMap::new();
         let export = |(disk, view): (&Disk, &View)| {
             let mut shown = view.node.clone();
             if disk.is_staged {
@@ -184,8 +189,7 @@ fn show(
             if !repeating(THAW_AGAIN_EVERY, thaw_again, || backup.read(&moment, fill))?? {
                 return Ok(false);
             }
-            stages.values().try_for_each(|stage| stage.empty(scratch))?;
-            views.iter().try_for_each(|view| scratch.check_written(&view.scratch_image))?;
+            stages.values().try_for_each(Stage::empty)?;
             // A disk that the guest has yet to get mustn't cost the snapshot of the others. A dry run has none to lose.
             if order.is_dry_run {
                 resting.check_unchanged()?;
@@ -194,7 +198,7 @@ fn show(
             check_held(machine, &views, &held).map(|()| true)
         })
     })?;
-    Ok(was_read.then_some(views))
+    Ok(was_read.then(|| (views, stages.into_values().collect())))
 }
 
 /// Releases the guest, and then frees the room of its scratch images. Returns whether it could.

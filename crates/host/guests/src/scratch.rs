@@ -132,6 +132,7 @@ impl Scratch {
 
     /// Fails if a write to the file was lost on its way to the disk, after which a read may have given zeros. QEMU never
     /// flushes a scratch file, so only this hears of that. `file` must have been open since before the first write.
+    /// The kernel remembers such a loss, so the file may be emptied first, and then nothing need be written out.
     pub fn check_written(&self, file: &File) -> Result<()> {
         file.sync_data().context(|| {
             format!("{:?} lost what QEMU had copied there; check its disk, or set --scratch", self.path)

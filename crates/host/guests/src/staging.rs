@@ -69,15 +69,18 @@ impl Stage {
         Ok(Self { shown, view: view.into(), source, copy, file, disk_bytes })
     }
 
-    /// Fails if what was read from it may have been wrong. The kernel remembers a failed write, so nothing need be written out.
-    pub fn empty(&self, scratch: &Scratch) -> Result<()> {
-        self.file.set_len(0).and_then(|()| self.file.set_len(self.disk_bytes))?;
-        scratch.check_written(&self.file)
+    /// What was read from the stage counts only once this has passed [`Scratch::check_written`].
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn empty(&self) -> Result<()> {
+        Ok(self.file.set_len(0).and_then(|()| self.file.set_len(self.disk_bytes))?)
     }
 
     /// Empties the stage, and copies to it the `bytes` that the backup has zeroed since the last call.
     pub fn fill(&self, monitor: &dyn Monitor, scratch: &Scratch, bytes: u64) -> Result<()> {
-        self.empty(scratch)?;
+        self.empty()?;
         monitor.call("block-dirty-bitmap-clear", json!({"node": self.view, "name": WANTED}))?;
         let copied_bytes = self.copy_marked(monitor, scratch, &self.shown)?;
         ensure!(

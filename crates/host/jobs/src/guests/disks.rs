@@ -104,9 +104,13 @@ impl Disks for GuestsDisks {
     }
 
     fn confirm(&self) -> Result<Vec<String>> {
-        let changed = self.keeper.lock().as_mut().ok_or_else(cairn_client::passes::interrupted)?.confirm()?;
-        // The keeper has now given its scratch space back.
-        self.duty.lane.stop_reading();
-        Ok(changed)
+        // The next guest needs the scratch space that the keeper gives back.
+        let make_way = || self.duty.lane.stop_reading();
+        let mut keeper = self.keeper.lock();
+        keeper
+            .as_mut()
+            .ok_or_else(cairn_client::passes::interrupted)?
+            .confirm(make_way)
+            .inspect(|_| make_way())
     }
 }
