@@ -165,9 +165,11 @@ impl Route {
         let mut map = self.review_shunned(lease).await?;
         let avoid: Vec<NodeId> = self.shunned.keys().chain(&self.barred).copied().collect();
         // The leader leaves out those that are down unasked. A rack would else cost each writer two commits for each of its nodes.
-        let is_up = |node: &&NodeId| map.is_up(**node);
         let is_current = |grant: &Grant| {
-            self.basis.0.iter().filter(is_up).eq(avoid.iter().filter(is_up))
+            // One may have gone down between the grant and the map that came with it.
+            let is_granted = |node| grant.wide.nodes().chain(grant.copies.nodes()).any(|it| it == node);
+            let matters = |node: &&NodeId| map.is_up(**node) || is_granted(**node);
+            self.basis.0.iter().filter(matters).eq(avoid.iter().filter(matters))
                 && (self.basis.1 == map.version || is_ideal(&grant.wide, &map))
                 && !map.has_moved_since(&grant.wide)
                 && !map.has_moved_since(&grant.copies)
