@@ -13,6 +13,9 @@ The simulator ran 40 nodes in five racks at 8+3, and ten hosts with a mean of 10
 The rest of a fleet was stood in for by delays, which a temporary patch added: 0.2 to 1.4 s for a shard, and up to 0.7 or 2.5 s for a read of a pack. The transport bore 7.5 s of silence, as it does once frames trickle.
 **All times are simulated, and none was confirmed on many machines.** Each cell has three seeds, and is the mean time of a backup unless it says otherwise. No backup of these runs was restored.
 
+With real processes, `cairn-lab hours --nodes 12 --code 8+3 --servers 10 --changed 0.15 --update-files 1000 --hypervisors 0` ran once on five busy cores, and all 45 backups restored equal.
+The hosts' processors bound it, so its times say nothing.
+
 Real bytes on spinning disks were tried first. They took 22 GB of memory, and the nodes' write journals absorbed most of so small a window.
 
 ## What each change gains
@@ -40,6 +43,8 @@ A lookup that takes 0.5 s is also repeated at the second server, twice, so a sat
 Those runs scaled the sizes by three for this purpose. A fleet whose backups are all large now queues for up to 4 s where it queued for 2, and so does the backup that follows a first one.
 
 ## What gained nothing
+
+The last two are in the commit "Try a digest beside its rebuild, and small packs in less of the window".
 
 | Guess | Finding |
 |---|---|

@@ -89,23 +89,14 @@ impl Objects {
         let request = GetDigest { object, slot, parts: parts.iter().map(|part| part.range).collect() };
         let bytes = parts.iter().map(|part| (part.range.1 - part.range.0) as usize).sum();
         let expected = Digest::of_all(parts.iter().map(|part| part.expected));
-        let can_rebuild = group.data_shards > 1 && map.level >= Level::EIGHTH;
-        // One node rebuilds the parts for all hosts, each of which would otherwise download them `k` times over.
-        let rebuild = async || {
-            let request = &GetRebuiltDigest(request.clone());
-            let ask = |to| async move { self.env.call(&to, request).await };
-            self.ask_a_holder(object, REBUILD_PATIENCE, false, "rebuild a part of", ask).await
-        };
         for node in
             group.slots[usize::from(slot)].holders().filter(|&node| !self.health.is_suspect(map, node))
         {
             let (asked, awaited) = (Instant::now(), self.health.await_from(node, 0));
-            // The first request goes on beside the rebuild. A busy disk is nearly done with it, and may be needed for that too.
-            let overtaking = async {
+            let is_late = async {
                 while !self.health.may_hedge(&[node], asked, group.data_shards.into(), bytes) {
                     sleep(CHECK_INTERVAL).await;
                 }
-                if can_rebuild { Some(rebuild().await) } else { None }
             };
             tokio::select! {
                 biased;
@@ -114,15 +105,16 @@ impl Objects {
                     return digest == expected;
                 },
                 _ = self.ledger.until_verdict(map, [node]) => {}
-                rebuilt = overtaking => {
-                    self.health.note_overtaken(node, asked);
-                    if let Some(rebuilt) = rebuilt {
-                        return rebuilt.is_ok_and(|digest| digest == expected);
-                    }
-                }
+                () = is_late => self.health.note_overtaken(node, asked),
             }
         }
-        can_rebuild && rebuild().await.is_ok_and(|digest| digest == expected)
+        // One node rebuilds the parts for all hosts, each of which would otherwise download them `k` times over.
+        let request = &GetRebuiltDigest(request);
+        let ask = |to| async move { self.env.call(&to, request).await };
+        let rebuilding = self.ask_a_holder(object, REBUILD_PATIENCE, false, "rebuild a part of", ask);
+        group.data_shards > 1
+            && map.level >= Level::EIGHTH
+            && rebuilding.await.is_ok_and(|digest| digest == expected)
     }
 }
 

@@ -136,7 +136,7 @@ rpc!(SumShards, "store.sum_shards", Nodes, [u8; 32]);
 
 /// Asks for the digest of some parts of a pack's shard. Each is a start and an end in the payload, and they are in
 /// order. The node remembers each part's digest, so callers should cut where chunks end.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct GetDigest {
     pub object: ObjectRef,
     pub slot: u8,
