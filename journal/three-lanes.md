@@ -2,7 +2,7 @@
 
 ## The problem
 
-A job of 200 guests [took 274 s](where-the-windows-time-goes.md#on-an-idle-machine) for 420 processor seconds, so its two cores were idle for a quarter of the time. The bug fixes since had cost nothing that showed:
+A job of 200 guests [took 274 s](where-the-windows-time-goes.md#on-an-idle-machine) for 420 processor seconds, so its two cores were idle for a quarter of the time. The bug fixes since had cost no processor time that showed:
 the job still took 10.4 processor seconds a GB, and sent 7% more than 0.7.0, which took 16.5.
 
 All figures are from `cairn-lab guests`, with the job on two cores, and the QEMUs and eleven nodes on three others. The machine had a load of 50 to 290 on 32 cores, and the same run varied by a third.
@@ -35,7 +35,20 @@ Five variants saved the same 840 MB of twelve guests, by turns, in four windows.
 
 Other programs ran on the same cores at a low priority, so an idle machine may gain less from the slices. The last column also had the change to small layers below.
 
-**The cost** is memory, a third guest's scratch space, and holds that last about a tenth longer. With all nodes paused for four fifths of the time, so that every buffer filled, the peak rose from 142 to 172 MiB.
+**The cost** is memory, a third guest's scratch space, and holds that last up to a fifth longer. With all nodes paused for four fifths of the time, so that every buffer filled, the peak rose from 142 to 172 MiB.
+
+## Together
+
+The program as it was and the one with all three changes then took turns. Other work shared their cores. Each pair is one window, in seconds to the last commit.
+
+| | 24 guests with 2.4 GB | The same, on a busy disk | 16 guests with 1.1 GB |
+|---|---|---|---|
+| Before | 19.2 | 26.3 | 14.1, 12.4 |
+| After | 17.6 | 19.1 | 12.0, 10.2 |
+
+That is a gain of 8 to 27%. It would take the slower machines' 8.6 minutes to about seven, **which still misses the goal of five.** Their processor time alone is 4.7 minutes. 200 guests weren't run.
+
+The busy disk showed a cost of the bug fixes after all: [each guest's lane waited for a sync](bugs/scratch-sync-holds-guests.md). These figures are from before that was mended.
 
 ## The job's processor time
 
@@ -46,7 +59,7 @@ It is unchanged. These are its shares, in percent:
 | 31; 12 | 8 | 7; 5 | 7 | 3 | 27 |
 
 - **Thirteen other settings of zstd** varied the shortest match, the step, the hash table and the coding of literals. Those that keep to a tenth more bytes than 0.6.0 were all within the noise of the present one.
-- **Storing small layers uncompressed** sent the same bytes, but saved too little to measure. It was built, and taken out again.
+- **Storing small layers uncompressed** sent the same bytes, but saved too little to measure. It was tried, and not kept.
 - **Taking the relay out** would save 6% at most. It is what keeps a paused backup from stopping its guest.
 
 ## Not built: letting QEMU gather the blocks
