@@ -1,9 +1,10 @@
-//! The bulk paths of one client, beside their floors and the peers: first backups by two hosts, restores and dumps of a large file, and the
+//! The bulk paths of one client, beside their floors and the peers: first backups by two hosts, restores and dumps of a large file or of a tree, and the
 //! backups of a table whose pages are rewritten, as a file and as a command's output.
 //!
 //! The tools take turns, and every restore and dump is compared with its source.
 
 pub mod floors;
+mod shapes;
 
 use std::{
     collections::BTreeMap,
@@ -18,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use cairn_lab::{
     fleet::Content,
     harness::{Finished, Process},
-    manifest::{Manifest, disk_usage},
+    manifest::{Detail, Manifest, disk_usage},
 };
 use fastrand::Rng;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -32,6 +33,7 @@ use crate::{
 const HOST: &str = "server";
 const SECOND_HOST: &str = "twin";
 const FILE: &str = "table";
+const HEADER_BYTES: u64 = 32;
 const MIB: usize = 1 << 20;
 const PAGE_BYTES: usize = 8 << 10;
 /// How many pages a chunk touches, on average.
@@ -75,6 +77,14 @@ enum Part {
     Rows,
     /// A copy of `--sample`
     Sample,
+    /// 9,600 small files in chains of 80 folders
+    Deep,
+    /// 40,000 small files in one folder
+    Flat,
+    /// 20,000 small files in 5,000 folders, each named in a list
+    List,
+    /// 3,000 SQLite databases with their logs. It needs sqlite3
+    Databases,
     /// A file that changes
     Table,
     /// The same from a command
@@ -107,28 +117,39 @@ struct Bench<'a> {
     scratch: &'a Path,
     root: PathBuf,
     file: PathBuf,
+    /// If it exists, it names the files that are saved, in place of their folder.
+    list: PathBuf,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     ensure!((0.0..=100.0).contains(&args.percent), "--percent is from 0 to 100");
     let folder = tempfile::tempdir_in(args.dir.clone().unwrap_or_else(std::env::temp_dir))?;
     let scratch = &folder.path().canonicalize()?;
-    let bench = Bench { args, scratch, root: scratch.join("data"), file: scratch.join("data").join(FILE) };
+    let (root, list) = (scratch.join("data"), scratch.join("list"));
+    let bench = Bench { args, scratch, file: root.join(FILE), root, list };
+    let tree = |make: &dyn Fn(&Path) -> Result<()>| bench.clear().and_then(|()| make(&bench.file));
     args.parts.iter().try_for_each(|part| match part {
         Part::Random => bench.generate(Content::Media).and_then(|_| bench.new_data("random bytes")),
         Part::Rows => bench.generate(Content::Text).and_then(|_| bench.new_data("rows")),
         Part::Sample => bench.copy_sample().and_then(|()| bench.new_data("the sample")),
+        Part::Deep => tree(&shapes::deep).and_then(|()| bench.new_data("deep folders")),
+        Part::Flat => tree(&shapes::flat).and_then(|()| bench.new_data("one folder")),
+        Part::List => tree(&|top| shapes::listed(top, &bench.list)).and_then(|()| bench.new_data("a list")),
+        Part::Databases => tree(&shapes::databases).and_then(|()| bench.new_data("databases")),
         Part::Table => bench.changing_file("a changed table", false),
         Part::Dump => bench.changing_file("a changed dump", true),
     })
 }
 
+/// Each file keeps its header, so that a database stays one.
 fn overwrite(path: &Path) -> Result<()> {
     let stat = path.symlink_metadata()?;
     if stat.is_dir() {
         fs::read_dir(path)?.try_for_each(|entry| overwrite(&entry?.path()))?;
     } else if stat.is_file() {
-        io::copy(&mut io::repeat(b'x').take(stat.len()), &mut File::options().write(true).open(path)?)?;
+        let mut file = File::options().read(true).write(true).open(path)?;
+        let header_bytes = io::copy(&mut (&file).take(HEADER_BYTES), &mut io::sink())?;
+        io::copy(&mut io::repeat(b'x').take(stat.len() - header_bytes), &mut file)?;
     }
     Ok(())
 }
@@ -140,6 +161,7 @@ impl Bench<'_> {
 
     fn clear(&self) -> Result<()> {
         fs::remove_dir_all(&self.root).ok();
+        fs::remove_file(&self.list).ok();
         Ok(fs::create_dir(&self.root)?)
     }
 
@@ -184,15 +206,17 @@ impl Bench<'_> {
         Ok(sched_setaffinity(None, &all)?)
     }
 
-    /// Leaves in `folder` what it has restored, with every byte changed.
-    fn restore(&self, tool: &dyn Tool, snapshot: &str, folder: &Path) -> Result<Finished> {
+    /// Also returns where in `folder` the files are.
+    fn restore(&self, tool: &dyn Tool, snapshot: &str, folder: &Path) -> Result<(PathBuf, Finished)> {
         fs::remove_dir_all(folder.join("cache")).ok();
         let (restored, mut process) = tool.restore(self.source(), snapshot, folder)?;
         // Cairn syncs what it has restored, and the peers don't.
         process.elapsed += Process::run(Command::new("sync").arg("-f").arg(&restored))?.ok()?.elapsed;
-        let manifest = |path: &Path| Manifest::with(path, tool.detail());
+        // A folder that only leads to a listed file keeps the time that a restore's renames give it.
+        let detail = if self.list.exists() { Detail::Contents } else { tool.detail() };
+        let manifest = |path: &Path| Manifest::with(path, detail);
         manifest(&self.file)?.expect_same(&manifest(&restored.join(FILE))?)?;
-        overwrite(&restored).map(|()| process)
+        Ok((restored, process))
     }
 
     /// Pipes the command's output to `cksum`, and checks that it is the file's. The reader's time is counted too.
@@ -211,14 +235,23 @@ impl Bench<'_> {
         for _ in 0..self.args.runs {
             self.with_tools(|tools| {
                 for (label, tool) in tools {
-                    let backup = tool.backup(self.source(), 0)?;
+                    let back_up = |host| match self.list.exists() {
+                        true => tool.back_up_list(host, &self.list),
+                        false => tool.backup(Source { host, ..self.source() }, 0),
+                    };
+                    let backup = back_up(HOST)?;
                     timings.note("first backup", label, backup.process);
-                    let twin = tool.backup(Source { host: SECOND_HOST, ..self.source() }, 0)?;
-                    timings.note("a second host's", label, twin.process);
+                    timings.note("a second host's", label, back_up(SECOND_HOST)?.process);
+                    timings.note("unchanged backup", label, back_up(HOST)?.process);
                     let folder = tempfile::tempdir_in(self.scratch)?;
-                    for path in ["restore", "restore over changed files"] {
-                        timings.note(path, label, self.restore(&**tool, &backup.snapshot, folder.path())?);
-                    }
+                    let mut restore = |path| -> Result<PathBuf> {
+                        let (restored, process) = self.restore(&**tool, &backup.snapshot, folder.path())?;
+                        timings.note(path, label, process);
+                        Ok(restored)
+                    };
+                    restore("restore")?;
+                    overwrite(&restore("restore over unchanged files")?)?;
+                    restore("restore over changed files")?;
                     if is_file {
                         timings.note(
                             "dump",
@@ -243,7 +276,9 @@ impl Bench<'_> {
         for (path, floor) in [
             ("first backup", floor(|it| it.first_backup)),
             ("a second host's", floor(|it| it.second_host)),
+            ("unchanged backup", None),
             ("restore", floor(|it| it.restore)),
+            ("restore over unchanged files", None),
             ("restore over changed files", floor(|it| it.restore)),
             ("dump", floor(|it| it.dump)),
         ] {
@@ -292,11 +327,13 @@ impl Bench<'_> {
                     for _ in 0..self.args.runs {
                         let read = match is_piped {
                             true => self.drain(&tool.dump(HOST, &backup.snapshot, None)),
-                            false => self.restore(
-                                &**tool,
-                                &backup.snapshot,
-                                tempfile::tempdir_in(self.scratch)?.path(),
-                            ),
+                            false => self
+                                .restore(
+                                    &**tool,
+                                    &backup.snapshot,
+                                    tempfile::tempdir_in(self.scratch)?.path(),
+                                )
+                                .map(|(_, process)| process),
                         };
                         timings.note("reading it back", label, read?);
                     }

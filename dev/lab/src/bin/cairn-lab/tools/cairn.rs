@@ -94,6 +94,10 @@ impl Tool for Cairn {
         run_backup(backup.arg(source.path).args(options))
     }
 
+    fn back_up_list(&self, host: &str, list: &Path) -> Result<Backup> {
+        run_backup(self.host(host).command(&["backup", "--json", "--files-from"]).arg(list))
+    }
+
     fn back_up_output(&self, host: &str, command: &[&OsStr]) -> Result<Backup> {
         let words = ["backup", "--json", "--job", "output", "--stdin-from-command", "--"];
         run_backup(self.host(host).command(&words).args(command))

@@ -61,6 +61,11 @@ pub trait Tool: Send + Sync {
 
     fn backup(&self, source: Source, night: u64) -> Result<Backup>;
 
+    /// Saves the paths that a file has on its lines.
+    fn back_up_list(&self, _host: &str, _list: &Path) -> Result<Backup> {
+        bail!("only Cairn and restic take a list of paths")
+    }
+
     /// Has the tool run a command, and save what that prints.
     fn back_up_output(&self, host: &str, command: &[&OsStr]) -> Result<Backup>;
 

@@ -126,6 +126,11 @@ impl Tool for Restic {
         self.run_backup(source.host, &[source.path.as_os_str()])
     }
 
+    fn back_up_list(&self, host: &str, list: &Path) -> Result<Backup> {
+        anyhow::ensure!(self.flavour == Flavour::Restic, "rustic takes no list of paths");
+        self.run_backup(host, &["--files-from-verbatim".as_ref(), list.as_os_str()])
+    }
+
     fn back_up_output(&self, host: &str, command: &[&OsStr]) -> Result<Backup> {
         let line = command.join(OsStr::new(" "));
         let words = match self.flavour {
