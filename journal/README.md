@@ -157,6 +157,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [A restore from one node used one connection](restore-connections.md)
 - [Visiting each pack once](aged-restores.md)
 - [A restore over files that are there](second-restores.md)
+- [A host's paths, on inputs that nobody tuned to](paths-of-a-host.md)
 - [Reading a saved file at random](random-reads.md)
 - [Reading a thin disk extent by extent](scattered-extents.md)
 - [A customer's restore beside a mass restore](restores-in-a-crowd.md)
