@@ -135,7 +135,7 @@ fn may_go(folder: BorrowedFd, taken: &[u8], keeps: Keeps) -> io::Result<bool> {
 /// Gives somebody's work a lasting name beside its own, and returns the problem to report.
 fn rescue(folder: BorrowedFd, taken: &[u8], name: &[u8]) -> io::Error {
     let twin = twin_of(name);
-    let kept = if rename_to_free(folder, taken, &twin).is_ok() { &twin } else { taken };
+    let kept = if rename_to_free(folder, taken, &twin, || ()).is_ok() { &twin } else { taken };
     io::Error::other(format!("{RESCUED}{}", escape(kept)))
 }
 
@@ -162,7 +162,7 @@ pub fn replace(
     // If this is refused, no name could be given back either, and nothing has changed yet.
     match keeps {
         Some(_) => take_free_name(folder, draft, passing).map_err(explain_taking)?,
-        None => rename_to_free(folder, draft, passing)?,
+        None => rename_to_free(folder, draft, passing, || ())?,
     }
     let swap = || fs::renameat_with(folder, passing, folder, name, RenameFlags::EXCHANGE);
     let is_ours = |found: Status| found.stamp.inode == ours.stamp.inode && !differs(Some(ours), &found);
@@ -233,7 +233,9 @@ pub fn take_free_name(folder: BorrowedFd, from: &[u8], to: &[u8]) -> Result<()> 
     match fs::linkat(folder, from, folder, to, AtFlags::empty()) {
         Ok(()) => fs::unlinkat(folder, from, AtFlags::empty()),
         // No rename puts a folder in the place of anything but an empty one.
-        Err(_) if Status::at(folder, from, false)?.file_type.is_dir() => rename_to_free(folder, from, to),
+        Err(_) if Status::at(folder, from, false)?.file_type.is_dir() => {
+            rename_to_free(folder, from, to, || ())
+        }
         Err(Errno::PERM | Errno::NOSYS | Errno::NOTSUP) => Err(Errno::NOTSUP),
         Err(errno) => Err(errno),
     }
@@ -244,11 +246,12 @@ pub fn explain_taking(errno: Errno) -> io::Error {
     if errno == Errno::NOTSUP { io::Error::other(NO_FREE_NAMES) } else { errno.into() }
 }
 
-/// Fails with `EEXIST` if `to` is taken. NFS and most FUSE file systems need two calls for that.
+/// Fails with `EEXIST` if `to` is taken. NFS and most FUSE file systems need two calls for that, during which it holds a `turn`.
 /// It replaces a file that another program makes between them.
-pub fn rename_to_free(folder: BorrowedFd, from: &[u8], to: &[u8]) -> Result<()> {
+pub fn rename_to_free<T>(folder: BorrowedFd, from: &[u8], to: &[u8], turn: impl FnOnce() -> T) -> Result<()> {
     match fs::renameat_with(folder, from, folder, to, RenameFlags::NOREPLACE) {
         Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
+            let _turn = turn();
             match fs::statat(folder, to, AtFlags::SYMLINK_NOFOLLOW) {
                 Err(Errno::NOENT) => fs::renameat(folder, from, folder, to),
                 found => found.and(Err(Errno::EXIST)),

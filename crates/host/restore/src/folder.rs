@@ -12,7 +12,6 @@ use cairn_format::{acl::DEFAULT_ACL, flags::LOCKING};
 use cairn_snapshot::approach::path_of;
 use cairn_snapshot::read::Role;
 use cairn_source::inspect::{Status, flags_of};
-use parking_lot::Mutex;
 use rustix::{
     fs::{self, AtFlags, FileType, Mode, OFlags},
     io::Errno,
@@ -290,7 +289,6 @@ impl Folder {
             is_behind_link: way.is_behind_link,
             file_system,
             names,
-            turn: Mutex::default(),
             is_changed: false.into(),
             has_databases: false.into(),
         };
@@ -327,8 +325,7 @@ impl Folder {
         self.allow_changes();
         let number = self.target.unique_number();
         let is_covered = self.entered().file_system.covers_new_files();
-        let name = draft_name(number);
-        let made = self.in_turn(|| make(&name))?;
+        let made = make(&draft_name(number))?;
         self.entered().is_changed.store(true, Relaxed);
         Ok((
             made,
@@ -362,14 +359,8 @@ impl Folder {
 
     /// Fails with `EEXIST` if `to` is taken.
     fn rename_to_free(&self, from: &[u8], to: &[u8]) -> rustix::io::Result<()> {
-        // The turn also keeps our own threads apart where this takes two calls.
-        self.in_turn(|| displace::rename_to_free(self.as_fd(), from, to))
-    }
-
-    /// See [`Entered::turn`].
-    pub fn in_turn<T>(&self, change: impl FnOnce() -> T) -> T {
-        let _turn = self.entered().turn.lock();
-        change()
+        // The lock keeps our own threads apart.
+        displace::rename_to_free(self.as_fd(), from, to, || self.entered().names.lock())
     }
 
     /// Gives a file a new name that begins like `name`, and returns that.

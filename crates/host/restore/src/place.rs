@@ -38,8 +38,6 @@ pub struct Entered {
     pub is_behind_link: bool,
     pub file_system: Arc<FileSystem>,
     pub names: Mutex<Names>,
-    /// Held for a call that makes or moves a name here. The kernel lets one thread at a time do that, and has the others spin.
-    pub turn: Mutex<()>,
     /// Whether the restore has added a name to it, or removed one.
     pub is_changed: AtomicBool,
     /// Whether the restore has met a part of an SQLite database here.

@@ -79,7 +79,7 @@ pub fn swap(
     let mut advance = || {
         old.filter(|_| is_held).map_or(Ok(()), check)?;
         for (from, to) in &moves {
-            rename_to_free(folder, from, to)?;
+            rename_to_free(folder, from, to, || ())?;
             made += 1;
         }
         let last = if courses[0] == Course::Stays { old } else { draft(0) };
@@ -89,7 +89,7 @@ pub fn swap(
         return Ok(std::array::from_fn(|part| leaves(part).then(|| kept[part].clone())));
     };
     let go_back = || {
-        moves[..made].iter().rev().try_for_each(|(from, to)| rename_to_free(folder, to, from))?;
+        moves[..made].iter().rev().try_for_each(|(from, to)| rename_to_free(folder, to, from, || ()))?;
         if is_held { release(folder, database, old) } else { Ok(()) }
     };
     Err(match go_back() {
@@ -121,7 +121,7 @@ fn hold(folder: BorrowedFd, database: &[u8], kept: Option<&[u8]>) -> io::Result<
         }
         fs::renameat(folder, spare, folder, database).inspect_err(|_| match is_linked {
             true => _ = fs::unlinkat(folder, kept, AtFlags::empty()),
-            false => _ = rename_to_free(folder, kept, database),
+            false => _ = rename_to_free(folder, kept, database, || ()),
         })
     };
     in_steps().inspect_err(|_| {

@@ -166,9 +166,8 @@ impl Aside {
         let closed = self.prepare(folder, name, old)?;
         let ours = Outline::of(&Status::at(folder.as_fd(), draft, false)?);
         let record = &record::name(Reason::Replaced(ours), name)[..];
-        folder.in_turn(|| move_to_free(folder.as_fd(), draft, closed, record)).map_err(|_| self.stop())?;
-        let swap =
-            || folder.in_turn(|| fs::renameat_with(closed, record, folder, name, RenameFlags::EXCHANGE));
+        move_to_free(folder.as_fd(), draft, closed, record).map_err(|_| self.stop())?;
+        let swap = || fs::renameat_with(closed, record, folder, name, RenameFlags::EXCHANGE);
         let verdict = match swap() {
             Ok(()) => match self.may_go(folder, closed, record, keeps) {
                 Ok(true) => return Ok(true),
