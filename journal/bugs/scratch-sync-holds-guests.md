@@ -9,6 +9,8 @@ A stage was also synced once for each GiB of its disk. The benchmarks had had id
 
 **Fix.** The keeper first releases the guest, empties the scratch files and gives up the lane. Then it syncs each file once, and only the commit waits for that. The kernel remembers a failed write when a file is emptied, so the check finds what it found before.
 
+With every sync delayed by 0.8 s, twelve guests were committed after 8.8 and 8.4 s, where they had taken 10.8 and 10.4. The machine was busy, and the job was traced.
+
 **Cost.** None is known. A guest that waits for its sync still counts among the four that may have chunks in memory, so a very slow disk still slows the job.
 
 **Test.** `no_guest_is_held_or_kept_waiting_while_scratch_files_are_synced`, in `crates/cairn/tests/vm/slow_scratch.rs`.
