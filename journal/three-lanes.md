@@ -44,9 +44,9 @@ The program as it was and the one with all three changes then took turns. Other 
 | | 24 guests with 2.4 GB | The same, on a busy disk | 16 guests with 1.1 GB |
 |---|---|---|---|
 | Before | 19.2 | 26.3 | 14.1, 12.4 |
-| After | 17.6 | 19.1 | 12.0, 10.2 |
+| After | 17.6 | 19.1 | 12.0, 10.2; a second copy of the same program took 13.1, 11.2 |
 
-That is a gain of 8 to 27%. It would take the slower machines' 8.6 minutes to about seven, **which still misses the goal of five.** Their processor time alone is 4.7 minutes. 200 guests weren't run.
+That is a gain of 7 to 27%. It would take the slower machines' 8.6 minutes to about seven, **which still misses the goal of five.** Their processor time alone is 4.7 minutes. 200 guests weren't run.
 
 The busy disk showed a cost of the bug fixes after all: [each guest's lane waited for a sync](bugs/scratch-sync-holds-guests.md). These figures are from before that was mended.
 
