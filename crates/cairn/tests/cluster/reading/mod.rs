@@ -23,6 +23,7 @@ mod patched;
 mod random;
 mod restoring;
 pub mod rogue;
+mod round_trips;
 mod setting_aside;
 mod sparing;
 mod stepping;
