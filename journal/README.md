@@ -203,6 +203,7 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Certificates, joining, and the cost of starting TLS](certificates.md)
 - [Slow links, busy disks and overload](slow-links.md)
 - [Slow nodes, and overload](slow-nodes.md)
+- [Overload: the loads that were run, and what broke](overload.md)
 
 ## The ledger
 

@@ -18,6 +18,7 @@ mod mirror;
 mod nodes_notes;
 mod old_programs;
 mod outgrown;
+mod overload;
 mod pack_pages;
 mod parity;
 mod placement;
