@@ -1,8 +1,8 @@
 //! Accepts connections.
 
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use cairn_core::{Context, Error, Principal, Result};
+use cairn_core::{Context, Error, HostId, Principal, Result};
 use cairn_env::{Handler, Intake};
 use futures::future::select_all;
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use crate::{
     Identity, TcpNetwork, addresses,
     budget::ServerBudget,
     first_release::Refusal,
-    places::Places,
+    places::{AtWork, Places},
     refusal, serving,
     strangers::{Stranger, Strangers},
     tls,
@@ -42,6 +42,7 @@ pub struct Server {
     listeners: Vec<TcpListener>,
     acceptor: tls::Acceptor,
     most_connections: usize,
+    at_work: AtWork,
     intake: Arc<Mutex<Intake>>,
 }
 
@@ -55,7 +56,8 @@ impl Server {
             socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         }
         let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        Ok(Self { listeners, acceptor, most_connections: 0, intake: Arc::default() }
+        let at_work = Box::new(BTreeSet::new);
+        Ok(Self { listeners, acceptor, most_connections: 0, at_work, intake: Arc::default() }
             .with_open_files(open_files))
     }
 
@@ -65,6 +67,12 @@ impl Server {
         let spare =
             usize::try_from(limit.saturating_sub(FEWEST_OWN_FILES.max(limit / 4))).unwrap_or(usize::MAX);
         Self { most_connections: spare.clamp(FEWEST_CONNECTIONS, MAX_CONNECTIONS), ..self }
+    }
+
+    /// When open files are short, prefers the hosts that `at_work` names at that moment.
+    #[must_use]
+    pub fn preferring(self, at_work: impl Fn() -> BTreeSet<HostId> + Send + Sync + 'static) -> Self {
+        Self { at_work: Box::new(at_work), ..self }
     }
 
     /// Has `network` tell what this server takes in.
@@ -81,7 +89,7 @@ impl Server {
     pub async fn serve(mut self, handler: Arc<dyn Handler>) -> Infallible {
         let budget = Arc::new(ServerBudget::new());
         // The rest are for nodes, the admin, and callers that have yet to say who they are.
-        let places = Places::new(self.most_connections - self.most_connections / 4);
+        let places = Places::new(self.most_connections - self.most_connections / 4, self.at_work);
         let (mut connections, mut strangers) = (JoinSet::new(), Strangers::default());
         loop {
             // The listeners take turns at being first, so that a crowd at one can't shut out the others.

@@ -1,12 +1,19 @@
 //! Running one node as this process.
 
 use std::{
-    convert::Infallible, fs, os::unix::process::CommandExt, path::Path, process::Command, sync::Arc,
+    collections::BTreeSet,
+    convert::Infallible,
+    fs,
+    os::unix::process::CommandExt,
+    path::Path,
+    process::Command,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use cairn_core::{Context, Error, ErrorKind, Result, error};
+use cairn_core::{Context, Error, ErrorKind, HostId, Result, error};
 use cairn_env::{Env, OsRuntime};
+use cairn_ledger::Replica;
 use cairn_net::{Server, TcpNetwork};
 use cairn_node::{Config, Entrance, Node};
 use futures::FutureExt;
@@ -58,12 +65,18 @@ pub async fn run(dir: &Path) -> Result<()> {
     }
     tracing::info!(node = settings.name, %id, %listen, version = env!("CARGO_PKG_VERSION"), "starting");
     let entrance = Entrance::new();
+    let replica = Arc::new(OnceLock::new());
+    let server = server.preferring({
+        let replica = replica.clone();
+        move || replica.get().map(hosts_at_work).unwrap_or_default()
+    });
     let _serving = env.spawn(server.serve(entrance.clone()));
     let mut stop = std::pin::pin!(stop);
     let node = tokio::select! {
         node = Node::start(env.clone(), settings::data_disk(dir)?, config) => node?,
         () = &mut stop => return Ok(()),
     };
+    replica.get_or_init(|| node.replica().clone());
     let metrics = Arc::new(Metrics::new(node.clone(), settings.metrics_token.as_deref()));
     let _exporting = match &settings.metrics {
         Some(address) => Some(env.spawn(metrics.clone().export(address).await?)),
@@ -79,6 +92,15 @@ pub async fn run(dir: &Path) -> Result<()> {
         () = stop.then(|()| node.leave()) => tracing::info!("stopping"),
     }
     Ok(())
+}
+
+fn hosts_at_work(replica: &Replica) -> BTreeSet<HostId> {
+    replica
+        .read()
+        .writers()
+        .filter(|writer| writer.closed.is_none())
+        .map(|writer| writer.owner.host())
+        .collect()
 }
 
 async fn keep_known(node: &Node, known: &KnownNodes) -> Infallible {

@@ -136,43 +136,35 @@ fn a_dump_is_ended_while_the_cluster_takes_none_of_its_output() -> Result<()> {
 }
 
 #[test]
-#[should_panic = "open bug waiting-backups-evict-running-one"]
-fn hosts_that_wait_for_their_turn_leave_a_running_backup_its_connection() {
-    let test = || -> Result<()> {
-        use std::os::unix::fs::PermissionsExt;
+fn hosts_that_wait_for_their_turn_leave_a_running_backup_its_connection() -> Result<()> {
+    use std::os::unix::fs::PermissionsExt;
 
-        // So few files leave twelve connections for hosts.
-        const WAITERS: usize = 14;
-        let mut cluster = crate::start(ClusterSpec::nodes(1))?;
-        let [limited, gate, open] = ["limited", "gate", ""].map(|name| cluster.path(name));
-        std::fs::write(
-            &limited,
-            format!("#!/bin/sh\nulimit -n 80\nexec {:?} \"$@\"\n", cluster.admin().binary),
-        )?;
-        std::fs::set_permissions(&limited, PermissionsExt::from_mode(0o755))?;
-        cluster.upgrade(&limited)?;
-        let admin = cluster.admin();
-        admin.wait_for_status("a leader", |_| true)?;
-        let early: Vec<_> =
-            (0..WAITERS).map(|at| cluster.host(&format!("web{at}"))).collect::<Result<_>>()?;
-        admin.json(&["policy", "set", "--max-backups", "1"])?;
-        let dump = start_dump(&cluster.host("db")?, &gate)?;
-        await_running(admin, |listed| listed.first().is_some_and(|dump| dump["waits_for"] == "source"))?;
-        // Each comes before all the others, so it gets in.
-        let mut waiters = Vec::new();
-        for (at, host) in early.iter().enumerate().rev() {
-            let waiter = start_dump(host, &open)?;
-            wait_for(&format!("web{at} waits"), || {
-                Ok((waiter.stderr()?.contains("waiting, with") || waiter.has_ended()?).then_some(()))
-            })?;
-            waiters.push(waiter);
-        }
-        std::fs::write(gate, "")?;
-        let evictions = || cluster.log().matches("evicting a silent writer").count();
-        wait_for("the dump's end", || Ok((dump.has_ended()? || evictions() > 0).then_some(())))?;
-        assert_eq!(evictions(), 0, "open bug waiting-backups-evict-running-one");
-        dump.wait()?.ok()?;
-        waiters.into_iter().try_for_each(|waiter| waiter.wait()?.ok().map(drop))
-    };
-    test().unwrap();
+    // So few files leave twelve connections for hosts.
+    const WAITERS: usize = 14;
+    let mut cluster = crate::start(ClusterSpec::nodes(1))?;
+    let [limited, gate, open] = ["limited", "gate", ""].map(|name| cluster.path(name));
+    std::fs::write(&limited, format!("#!/bin/sh\nulimit -n 80\nexec {:?} \"$@\"\n", cluster.admin().binary))?;
+    std::fs::set_permissions(&limited, PermissionsExt::from_mode(0o755))?;
+    cluster.upgrade(&limited)?;
+    let admin = cluster.admin();
+    admin.wait_for_status("a leader", |_| true)?;
+    let early: Vec<_> = (0..WAITERS).map(|at| cluster.host(&format!("web{at}"))).collect::<Result<_>>()?;
+    admin.json(&["policy", "set", "--max-backups", "1"])?;
+    let dump = start_dump(&cluster.host("db")?, &gate)?;
+    await_running(admin, |listed| listed.first().is_some_and(|dump| dump["waits_for"] == "source"))?;
+    // Each comes before the other waiters, so it gets in.
+    let mut waiters = Vec::new();
+    for (at, host) in early.iter().enumerate().rev() {
+        let waiter = start_dump(host, &open)?;
+        wait_for(&format!("web{at} waits"), || {
+            Ok((waiter.stderr()?.contains("waiting, with") || waiter.has_ended()?).then_some(()))
+        })?;
+        waiters.push(waiter);
+    }
+    std::fs::write(gate, "")?;
+    let evictions = || cluster.log().matches("evicting a silent writer").count();
+    wait_for("the dump's end", || Ok((dump.has_ended()? || evictions() > 0).then_some(())))?;
+    assert_eq!(evictions(), 0);
+    dump.wait()?.ok()?;
+    waiters.into_iter().try_for_each(|waiter| waiter.wait()?.ok().map(drop))
 }
