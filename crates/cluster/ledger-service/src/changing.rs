@@ -1,8 +1,11 @@
 //! The leader's side of [`cairn_ledger::changes`]: changes go one at a time, and each ticket counts once (rule 41).
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
-use cairn_core::{Build, Epoch, ErrorKind, Position, Principal, Result, SnapshotId, ensure, error};
+use cairn_core::{Build, Epoch, ErrorKind, HostId, Position, Principal, Result, SnapshotId, ensure, error};
 use cairn_ledger::{
     Command, Ledger, Outcome, Proposal,
     changes::{Change, GetTicket, Ticket},
@@ -13,7 +16,10 @@ use cairn_raft::Term;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::LedgerService;
+use crate::{
+    LedgerService,
+    concern::{self, Basis},
+};
 
 /// An older ticket lapses, and its sender takes a new one.
 const ANSWERS_KEPT: usize = 1024;
@@ -31,6 +37,9 @@ struct Tickets {
     next: u64,
     /// The tickets below this were issued before the last change to what is kept had ended.
     first_current: u64,
+    /// The same for the last change that concerned all hosts, and for the last that concerned each.
+    first_for_fleet: u64,
+    first_for_host: BTreeMap<HostId, u64>,
     /// The tickets below this may have been used, and their answers dropped.
     first_remembered: u64,
     answers: VecDeque<(Principal, u64, Result<Outcome>)>,
@@ -58,7 +67,17 @@ impl Damage {
 impl Tickets {
     fn note(&mut self, damage: Damage) {
         if damage != self.damage {
-            (self.damage, self.first_current) = (damage, self.next);
+            self.damage = damage;
+            self.lapse(None);
+        }
+    }
+
+    /// What is kept has changed for these hosts, or for all.
+    fn lapse(&mut self, hosts: Option<BTreeSet<HostId>>) {
+        self.first_current = self.next;
+        match hosts {
+            Some(hosts) => self.first_for_host.extend(hosts.into_iter().map(|host| (host, self.next))),
+            None => self.first_for_fleet = self.next,
         }
     }
 
@@ -76,10 +95,18 @@ impl Tickets {
         found.filter(|_| ticket.term == self.term).map(|(.., answer)| answer.clone())
     }
 
-    fn counts(&self, ticket: Ticket, rests_on_reading: bool) -> bool {
+    fn counts(&self, ticket: Ticket, basis: &Basis) -> bool {
+        let first = match basis {
+            Basis::Nothing => 0,
+            Basis::Hosts(hosts) => {
+                let own = hosts.iter().filter_map(|host| self.first_for_host.get(host).copied());
+                own.fold(self.first_for_fleet, u64::max)
+            }
+            Basis::Everything => self.first_current,
+        };
         ticket.term == self.term
             && (self.first_remembered..self.next).contains(&ticket.number)
-            && (!rests_on_reading || ticket.number >= self.first_current)
+            && ticket.number >= first
     }
 
     fn remember(&mut self, by: Principal, ticket: Ticket, answer: Result<Outcome>) {
@@ -135,6 +162,15 @@ impl LedgerService {
         if let Some(outcome) = self.replica.read().outcome_of_ticket(peer, ticket)? {
             return Ok(Some(Ok(outcome)));
         }
+        let with_hosts = |ledger: &Ledger| {
+            let each = commands.into_iter().map(|command| {
+                let hosts = concern::hosts_of(ledger, &command);
+                (command, hosts)
+            });
+            Vec::from_iter(each)
+        };
+        let commands = self.read_copy(with_hosts).await;
+        let basis = if rests_on_reading { Basis::of(&commands) } else { Basis::Nothing };
         if rests_on_reading {
             let damage = self.read_copy(Damage::of).await;
             self.changes.tickets.lock().note(damage);
@@ -142,7 +178,7 @@ impl LedgerService {
         {
             let tickets = self.changes.tickets.lock();
             let answer = tickets.answer(peer, ticket);
-            if answer.is_some() || ticket.term != term || !tickets.counts(ticket, rests_on_reading) {
+            if answer.is_some() || ticket.term != term || !tickets.counts(ticket, &basis) {
                 return Ok(answer);
             }
         }
@@ -166,26 +202,25 @@ impl LedgerService {
         peer: Principal,
         build: &Build,
         ticket: Ticket,
-        commands: Vec<Command>,
+        commands: Vec<(Command, Option<BTreeSet<HostId>>)>,
     ) -> Result<Outcome> {
         // The checks mustn't rest on the state of a leader that has been deposed, or has yet to apply its log.
         self.raft.confirm().await?;
-        for command in &commands {
+        for (command, _) in &commands {
             self.check_request(peer, build, command).await?;
         }
         if commands.len() > 1 {
-            self.rehearse(peer, commands.clone()).await?;
+            self.rehearse(peer, commands.iter().map(|(command, _)| command.clone()).collect()).await?;
         }
         let (mut outcome, count) = (Outcome::Done, commands.len());
-        for (number, command) in (1..).zip(commands) {
+        for (number, (command, hosts)) in (1..).zip(commands) {
             if self.status().leading != Some(ticket.term) {
                 return Err(deposed());
             }
             let (summary, changes_what_is_kept) = (command.summary(), command.changes_what_is_kept());
             let verdict = self.propose_linked(peer, command, None, (number == count).then_some(ticket)).await;
             if changes_what_is_kept {
-                let mut tickets = self.changes.tickets.lock();
-                tickets.first_current = tickets.next;
+                self.changes.tickets.lock().lapse(hosts);
             }
             let verdict = self.outcome_of(verdict?).await;
             // The ledger's own record is bounded, and a log need not be.

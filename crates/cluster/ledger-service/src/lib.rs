@@ -15,6 +15,7 @@ mod admitting;
 mod balancing;
 mod changing;
 mod comparing;
+mod concern;
 mod doubts;
 mod enrolment;
 mod floor;

@@ -8,7 +8,7 @@
 //!
 //! The leader takes changes one at a time. If a change has several commands, it tries them on a copy of the state
 //! first. If a change rests on what its sender has read, its ticket lapses when anyone changes what is kept, or data
-//! is found lost, and the sender reads again.
+//! is found lost, and the sender reads again. A change that only forgets snapshots outlasts those that concern only other hosts.
 //!
 //! Only the caller of a collection and the schedule empty the trash, once each, and only the admin may shorten the
 //! grace period. A build below the cluster's level neither forgets snapshots nor sets rules. No build continues a
