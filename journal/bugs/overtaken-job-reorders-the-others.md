@@ -6,6 +6,6 @@
 
 **Cause.** All jobs whose hours ended no later than the overtaken one's were sorted by their ends, though they had lost nothing.
 
-**Fix.** Only an overtaken job moves. It goes forward until it meets one whose hours end sooner. If a job before that one uses up its hours again, the sooner one has lost its own too, and both then move.
+**Fix.** Only an overtaken job moves. It goes forward until it meets one whose hours end sooner. If a job before that one uses up its hours again, the sooner one has lost its own too, and both then move. That [proved wrong](overtaken-job-stays-behind-long-one.md).
 
 **Test.** `an_overtaken_job_leaves_the_others_in_their_order`.

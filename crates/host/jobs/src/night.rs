@@ -199,8 +199,9 @@ impl Night<'_> {
         Ok(NightReport { outcomes, verdict })
     }
 
-    /// Moves each job that others have kept from its turn forward, until it meets one whose hours end sooner, which would lose
-    /// its own instead. No other job moves. A periodic job that has failed, and not been overtaken since, stays last.
+    /// Each job that others have kept from its turn passes all those before it whose hours end later, and so do the rest of those
+    /// before it, in their order. So no job passes one whose hours end sooner. A periodic job that has failed, and not been
+    /// overtaken since, stays last.
     fn promote_overtaken(&mut self, runner: &Runner<'_>, now: Timestamp, first_try: Timestamp) {
         let timetable = self.timetable.as_ref();
         let claim = |job: &Job| {
@@ -217,8 +218,7 @@ impl Night<'_> {
         for (own, label) in promoted {
             let from =
                 queue.iter().position(|(_, job)| job.label() == label).expect("it was taken from there");
-            let sooner = queue[..from].iter().rposition(|(claim, _)| claim.is_some_and(|claim| claim <= own));
-            queue[sooner.map_or(0, |place| place + 1)..=from].rotate_right(1);
+            queue[..=from].sort_by_key(|(claim, _)| claim.is_none_or(|claim| claim > own));
         }
         self.jobs.extend(queue.into_iter().map(|(_, job)| job));
     }

@@ -111,6 +111,23 @@ fn an_overtaken_job_leaves_the_others_in_their_order() -> Result<()> {
 }
 
 #[test]
+fn an_overtaken_job_passes_a_long_one_though_a_sooner_one_stands_between() -> Result<()> {
+    let host = Host::new()?;
+    let job = |name, more: String| format!("[[job]]\nname = '{name}'\npaths = ['$W/jobs.toml']\n{more}\n");
+    let sooner = (Timestamp::now() + SignedDuration::from_mins(50)).strftime("%T").to_string();
+    let jobs = [
+        job("files", String::new()),
+        job("quick", format!("hours = '{}-{sooner}'", hour(-1))),
+        job("mail", "after = 'mv $W/later $W/clock'".into()),
+        job("archive", format!("hours = '{}-{}'", hour(-1), hour(1))),
+    ];
+    host.write_jobs(&jobs.concat())?;
+    assert_eq!(run_on_day(&host, 0, &[])?.1, "files saved, quick saved, mail saved, archive out_of_time");
+    assert_eq!(run_on_day(&host, 1, &[])?.1, "quick saved, archive saved, files saved, mail saved");
+    Ok(())
+}
+
+#[test]
 fn a_user_without_a_session_notes_a_run_in_memory_while_the_disk_is_full() -> Result<()> {
     let Some(host) = Host::as_root_with("unshare setpriv")? else { return Ok(()) };
     host.write_jobs("[[job]]\nname = 'files'\npaths = ['$W/jobs.toml']\nevery = '14d'")?;
