@@ -152,7 +152,11 @@ impl Server {
 
     /// As a customer's browser gets it.
     fn page(&self, account: &str, route: &str) -> Result<String> {
-        let cookie = format!("cairn_token={}", self.token(json!({ "person": account, "account": account }))?);
+        self.page_for(&self.token(json!({ "person": account, "account": account }))?, route)
+    }
+
+    fn page_for(&self, token: &str, route: &str) -> Result<String> {
+        let cookie = format!("cairn_token={token}");
         let mut curl = Command::new("curl");
         curl.args(["--cookie", &cookie, &format!("{}{route}", self.url)]);
         Ok(Answer::of(&mut curl, "GET", &Value::Null)?.text())

@@ -174,6 +174,26 @@ fn a_queued_task_does_not_begin_once_its_token_is_revoked() -> Result<()> {
 }
 
 #[test]
+fn only_the_visit_that_began_a_queued_task_is_told_that_signing_out_cancels_it() -> Result<()> {
+    let Some(site) = Site::start(&[])? else { return Ok(()) };
+    let (server, snapshot, hooks) = (&site.server, site.back_up()?, site.cluster.hooks());
+    let visit = |person| server.token(json!({ "person": person, "account": "ann" }));
+    let (first, later) = (visit("ann")?, visit("designer")?);
+    let restore =
+        json!({ "request_id": "1", "snapshot": snapshot, "paths": [site.home("ann")], "mode": "merge" });
+    hooks.arm("serve.turn")?;
+    let task = server.send(As::Token(&first), "POST", "/v1/restores", restore)?.json()?;
+    hooks.reached("serve.turn")?;
+    let route = format!("/tasks/{}", task["id"].as_str().unwrap_or_default());
+    for (token, is_told) in [(&first, true), (&later, false)] {
+        let page = server.page_for(token, &route)?;
+        assert!(page.contains("the work goes on") && page.contains("if you sign out") == is_told, "{page}");
+    }
+    hooks.release("serve.turn")?;
+    server.ended(&task).map(drop)
+}
+
+#[test]
 fn a_queued_task_begins_though_its_token_has_expired() -> Result<()> {
     let Some(site) = Site::start(&[])? else { return Ok(()) };
     let (server, snapshot, hooks) = (&site.server, site.back_up()?, site.cluster.hooks());

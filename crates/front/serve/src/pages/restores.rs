@@ -208,7 +208,8 @@ fn news(scope: &Scope, task: &Task) -> Html {
             progress aria-label="Progress" value=[total.map(|_| progress.bytes)] max=[total] {}
             p.quiet {
                 "This page updates itself. You can close it, and the work goes on."
-                @if progress.state == State::Queued && scope.caller.grant.role == crate::tokens::Role::Customer {
+                @let visit = scope.caller.token_id.as_deref().filter(|_| scope.caller.grant.role == crate::tokens::Role::Customer);
+                @if visit.is_some_and(|token| scope.caller.server.tasks.depends_on(task, token)) {
                     " But if you sign out before it has begun, it is cancelled."
                 }
             }

@@ -145,6 +145,12 @@ impl Tasks {
         self.all.lock().values().any(|it| it.token_id.as_deref() == Some(id) && !it.task.progress.has_ended())
     }
 
+    /// Whether revoking this token would keep the task from beginning.
+    pub fn depends_on(&self, task: &Task, token_id: &str) -> bool {
+        task.progress.state == State::Queued
+            && self.all.lock().get(&task.id).is_some_and(|it| it.token_id.as_deref() == Some(token_id))
+    }
+
     /// Newest first.
     pub fn list(&self, customer: &Customer) -> Vec<Task> {
         let all = self.all.lock();
