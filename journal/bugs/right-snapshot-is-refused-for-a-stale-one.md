@@ -8,4 +8,4 @@
 
 **Cost.** They are known by their text, so one that another release has worded differently still counts.
 
-**Test.** `only_what_a_spot_check_has_mended_counts_as_right`, in `crates/host/jobs/src/flaws.rs`.
+**Test.** `only_what_a_spot_check_has_mended_counts_as_right`, in `crates/host/content/src/flaws.rs`.

@@ -171,6 +171,9 @@ pub struct Contents {
     pub losses: Vec<Loss>,
     /// The first of the files that were unreadable, or changed while they were read.
     pub flaws: Vec<FlawedFile>,
+    /// From level 8: a file whose saved bytes are no use, as it changed while it was read, didn't fit among the `flaws`.
+    #[n(4)]
+    pub has_unnamed_bad_copies: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]

@@ -82,7 +82,7 @@ impl Dump {
             ));
         }
         ensure!(
-            !crate::snapshot_choice::may_hide_bad_copies(&self.pinned),
+            !self.pinned.private.contents.has_unnamed_bad_copies,
             Invalid,
             "it may be one of the files that the backup couldn't save soundly, which are too many for it to name"
         );

@@ -7,7 +7,7 @@ use cairn_format::{
     series::{Contents, FlawedFile, short_id},
     snapshot::Private,
 };
-use cairn_jobs::flaws::{goes_first, is_of_earlier_snapshots};
+use cairn_jobs::flaws::is_of_earlier_snapshots;
 use cairn_ledger::{
     Snapshot,
     queries::{ListSnapshots, Only},
@@ -286,15 +286,6 @@ pub(crate) fn shortcomings(pinned: &Pinned, paths: &[SnapshotPath]) -> Contents 
     contents.flaws.retain(|flaw| is_asked(&flaw.path));
     contents.losses.retain(|loss| is_asked(&loss.path));
     contents
-}
-
-/// Whether the snapshot may have a torn copy of a file that it doesn't name as flawed.
-pub(crate) fn may_hide_bad_copies(pinned: &Pinned) -> bool {
-    let flaws = shortcomings(pinned, &[]).flaws;
-    // That field came with the release that names the bad copies before any other flaw.
-    let names_them_first = pinned.surroundings().has_no_credentials;
-    let has_come_to_others = names_them_first && flaws.iter().any(|it| !goes_first(&it.path, &it.problem));
-    pinned.details.flawed_files > flaws.len() as u64 && !has_come_to_others
 }
 
 /// Whoever reads a snapshot may never have seen what its backup printed.

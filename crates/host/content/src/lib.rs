@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod cut;
+pub mod flaws;
 pub mod folder;
 pub mod image;
 pub mod limit;

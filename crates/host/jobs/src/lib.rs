@@ -6,7 +6,6 @@ mod clock;
 mod compare;
 mod dumps;
 pub mod file;
-pub mod flaws;
 mod guests;
 mod identity;
 mod listener;
@@ -43,3 +42,4 @@ pub use self::{
     unread::FileOfJobs,
     watcher::{Archive, NamedFlaw},
 };
+pub use cairn_content::flaws;

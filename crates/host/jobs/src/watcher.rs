@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use crate::{Listener, Notice, Verbosity};
 
-/// How many flaws the report lists. The listener hears of them all.
+/// How many flaws the report lists. The listener hears of them all. A record names fewer, and so can tell if it leaves a bad copy out.
 const MAX_LISTED_FLAWS: usize = 1000;
 const MOST_NAMED_ARCHIVES: usize = 5;
 
@@ -102,6 +102,12 @@ impl Observer for Watcher {
         let problem = flaw.to_string();
         self.listener.hear(Notice::Flaw { path: path.into(), problem: problem.clone() });
         let mut flaws = self.flaws.lock();
+        if let Some(named) = flaws.get_mut(path) {
+            if !crate::flaws::is_bad_copy(named) && !crate::flaws::is_of_earlier_snapshots(&problem) {
+                *named = problem;
+            }
+            return;
+        }
         if flaws.len() >= MAX_LISTED_FLAWS
             && crate::flaws::is_bad_copy(&problem)
             && let Some(spared) = flaws
@@ -111,8 +117,7 @@ impl Observer for Watcher {
             let spared = spared.0.clone();
             flaws.remove(&spared);
         }
-        let is_named = flaws.contains_key(path);
-        if flaws.len() < MAX_LISTED_FLAWS && !(is_named && crate::flaws::is_of_earlier_snapshots(&problem)) {
+        if flaws.len() < MAX_LISTED_FLAWS {
             flaws.insert(path.into(), problem);
         }
     }
@@ -175,12 +180,27 @@ impl Observer for Watcher {
     }
 }
 
+#[cfg(test)]
+struct Deaf;
+
+#[cfg(test)]
+impl Listener for Deaf {
+    fn hear(&self, _: Notice) {}
+}
+
+#[test]
+fn no_other_flaw_of_a_file_hides_that_it_is_torn() {
+    let watcher = Watcher::new(Arc::new(Deaf), Verbosity::default(), None);
+    let other = || Flaw::BackingFileLeftOut("/base".into());
+    for flaw in [other(), Flaw::ChangedWhileRead, other()] {
+        watcher.flaw("/image".as_ref(), &flaw);
+    }
+    let problems = Vec::from_iter(watcher.first_flaws().into_iter().map(|flaw| flaw.problem));
+    assert_eq!(problems, [Flaw::ChangedWhileRead.to_string()]);
+}
+
 #[test]
 fn bad_copies_are_named_before_any_number_of_unreadable_ones() {
-    struct Deaf;
-    impl Listener for Deaf {
-        fn hear(&self, _: Notice) {}
-    }
     let watcher = Watcher::new(Arc::new(Deaf), Verbosity::default(), Some("a doubt".into()));
     watcher.begin_pass();
     for number in 0..2 * MAX_LISTED_FLAWS {

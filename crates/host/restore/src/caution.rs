@@ -39,7 +39,7 @@ const MAY_BE_FLAWED: &str = "not replaced, as it may be one of the files that th
 #[derive(Clone, Default)]
 pub struct Flawed {
     pub named: HashSet<SnapshotPath>,
-    /// The snapshot may have had no room to name some.
+    /// The snapshot had no room to name some.
     pub may_be_any: bool,
 }
 

@@ -7,7 +7,7 @@ use std::{
     path::PathBuf,
 };
 
-use cairn_content::report::path_hash;
+use cairn_content::{flaws::is_bad_copy, report::path_hash};
 use cairn_core::{Level, Timestamp, WriterId, escape};
 use cairn_format::{
     keys::HostKeys,
@@ -35,7 +35,8 @@ const MOST_ACCEPTED: usize = 64;
 const SPARE_BYTES: u64 = 48 << 10;
 
 impl Job {
-    /// `writer` began at `time`, and has saved `details`. `flaws` are the first of its flawed files.
+    /// `writer` began at `time`, and has saved `details`. `flaws` are the first of its flawed files: more than a record
+    /// can name, if it has that many, and the bad copies before the others.
     pub fn additions(
         &self,
         keys: &HostKeys,
@@ -77,7 +78,9 @@ impl Job {
         let others = losses.split_off(fitting);
         losses.extend(others.chunk_by(|one, next| one.hold == next.hold).map(summed_up));
         let sizes = flaws.iter().map(|flaw| flaw.path.len() + flaw.problem.len());
-        flaws.truncate(self::fitting(sizes, FLAWS_BYTES));
+        let unnamed = flaws.split_off(self::fitting(sizes, FLAWS_BYTES));
+        let has_unnamed_bad_copies =
+            series.level >= Level::EIGHTH && unnamed.iter().any(|flaw| is_bad_copy(&flaw.problem));
 
         let mut reasons = Vec::from_iter(losses.last().map(ToString::to_string));
         reasons.extend((emptied_paths > 1).then(|| format!("{emptied_paths} paths have lost data")));
@@ -111,7 +114,7 @@ impl Job {
         let emptied = losses.iter().filter(|loss| loss.unmounted.is_some() || survey.is_empty(&loss.path));
         let emptied = emptied.map(|loss| loss.path.clone()).collect();
         let broken_links = survey.broken_links(&losses);
-        let contents = Contents { parts: survey.parts(), losses, flaws };
+        let contents = Contents { parts: survey.parts(), losses, flaws, has_unnamed_bad_copies };
         let mounts = survey.mounts.iter().map(|point| point.as_os_str().as_bytes().into()).collect();
         let last_forced = match &survey.before {
             _ if self.is_forced && !self.is_import => writer,

@@ -59,6 +59,22 @@ fn any_number_of_unreadable_files_holds_no_other_back() -> Result<()> {
 }
 
 #[test]
+fn a_folders_operator_is_held_back_only_by_unnamed_bad_copies() -> Result<()> {
+    script(
+        r#"put site/ann/page; mkdir site/bob; long=$(printf %0200d 0); (cd site/bob; seq -f $long%g 100 299 | xargs touch; chmod 0 0*)
+        as_new_operator() {
+            admin operator add $1 --role restore --host web --path $W/site/ann --out ../$1.toml
+            cairn --config ../$1.toml restore latest $W --strip-prefix $W --path $W/site/ann
+        }
+        code=0; setpriv --bounding-set -dac_override,-dac_read_search "$0" backup site 2>/dev/null || code=$?; [ $code = 3 ]
+        echo hacked >site/ann/page; as_new_operator one; grep -x site/ann/page site/ann/page
+        for file in site/bob/*; do ln -sf /dev/null/cairn-has-not-finished-restoring-this $file; done
+        code=0; cairn backup site 2>/dev/null || code=$?; [ $code = 3 ]
+        echo sound >site/ann/page; fails as_new_operator two 2>../said; grep 'not replaced.*too many' ../said; grep -x sound site/ann/page"#,
+    )
+}
+
+#[test]
 fn a_dry_run_names_the_paths_of_the_target() -> Result<()> {
     script(
         r#"put home/acme/page home/zenith/page; cairn backup home

@@ -185,7 +185,7 @@ async fn restore_pinned(
                 .filter(|flaw| !is_of_earlier_snapshots(&flaw.problem))
                 .filter_map(|flaw| SnapshotPath::parse(&flaw.path).ok())
                 .collect(),
-            may_be_any: crate::snapshot_choice::may_hide_bad_copies(pinned),
+            may_be_any: pinned.private.contents.has_unnamed_bad_copies,
         },
         key_files: call.key_files(),
         credentials: call.credential()?.of_its_cluster(),

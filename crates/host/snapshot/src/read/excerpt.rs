@@ -67,8 +67,8 @@ fn add(
 
     // The rest of the record names other folders, so only what a restore of this one needs is carried over.
     let (details, private) = snapshot.record.open_all(&keys)?;
-    let Private { job, is_stream, mut emptied, contents: Contents { mut flaws, mut losses, .. }, .. } =
-        private.unwrap_or_default();
+    let Private { job, is_stream, mut emptied, contents, .. } = private.unwrap_or_default();
+    let Contents { mut flaws, mut losses, has_unnamed_bad_copies, .. } = contents;
     let unnamed_flaws = details.flawed_files.saturating_sub(flaws.len() as u64);
     let is_inside = |path: &[u8]| SnapshotPath::parse(path).is_ok_and(|path| folder.contains(&path));
     let is_above = |path: &[u8]| SnapshotPath::parse(path).is_ok_and(|path| path.contains(folder));
@@ -84,10 +84,12 @@ fn add(
         is_flawed: flawed_files > 0,
         emptied_paths: losses.len() as u32,
         comparison: Some(Default::default()),
+        // The earlier encoding has no place for that field.
+        is_numbered: has_unnamed_bad_copies,
         ..Public::default()
     };
     let details = Details { root, paths, tags: Vec::new(), flawed_files, ..details };
-    let contents = Contents { flaws, losses, parts: Vec::new() };
+    let contents = Contents { flaws, losses, parts: Vec::new(), has_unnamed_bad_copies };
     let private = Private { job, is_stream, emptied, contents, ..Private::default() };
     let record = SnapshotRecord { root: root.id, ..snapshot.record.clone() };
     excerpts.records.insert(snapshot.id, record.with_additions(&open, &details, &public, &private));

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::LazyLock};
 
-use cairn_content::report::Flaw;
+use crate::report::Flaw;
 
 /// Whether the file is in the snapshot, but its bytes are no use.
 pub fn is_bad_copy(problem: &str) -> bool {
