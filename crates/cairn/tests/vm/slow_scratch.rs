@@ -39,7 +39,7 @@ fn no_guest_is_held_or_kept_waiting_while_scratch_files_are_synced() -> Result<(
         rig.boot(name, &[], &Vec::from_iter(options.split(' ')))
     };
     // An older QEMU shows a disk with an I/O thread through a stage, which is another scratch file.
-    let guests = [("a", ""), ("b", ",iothread=io"), ("c", ",iothread=io"), ("d", "")];
+    let guests = [("a", ""), ("b", ",iothread=io"), ("c", "")];
     let guests = guests.into_iter().map(boot).collect::<Result<Vec<_>>>()?;
     let (folder, hooks) = (rig.folder.display(), rig.cluster.hooks());
     let job = format!("[[job]]\nname = 'guests'\nscratch = '{folder}/scratch'\nguests = '{folder}/*.qmp'");
@@ -48,15 +48,15 @@ fn no_guest_is_held_or_kept_waiting_while_scratch_files_are_synced() -> Result<(
     hooks.arm_for_all(HELD)?;
     let mut command = rig.host.command(&["run", "--jobs=jobs.toml", "--state-dir=state"]);
     let run = Process::start(command.current_dir(&rig.folder))?;
-    let keepers = wait_for("three keepers", || {
-        Ok(Some(keepers_below(&run.pid().to_string())).filter(|keepers| keepers.len() == 3))
+    let keepers = wait_for("two keepers", || {
+        Ok(Some(keepers_below(&run.pid().to_string())).filter(|keepers| keepers.len() == 2))
     })?;
     let tracers = keepers.iter().map(|keeper| stall_syncs(keeper)).collect::<Result<Vec<_>>>()?;
     hooks.disarm(HELD)?;
     hooks.release(HELD)?;
 
     let snapshots = || anyhow::Ok(rig.host.json(&["snapshots"])?.as_array().map_or(0, Vec::len));
-    wait_for("three syncs to hang, and the fourth guest to be saved", || {
+    wait_for("two syncs to hang, and the third guest to be saved", || {
         let all_hang = tracers.iter().all(|it| it.stderr().is_ok_and(|said| said.contains("fdatasync(")));
         Ok((all_hang && snapshots()? > 0).then_some(()))
     })?;
@@ -66,6 +66,6 @@ fn no_guest_is_held_or_kept_waiting_while_scratch_files_are_synced() -> Result<(
     assert_eq!(snapshots()?, 1);
     drop(tracers);
     run.wait()?.ok()?;
-    assert_eq!(snapshots()?, 4);
+    assert_eq!(snapshots()?, 3);
     Ok(())
 }

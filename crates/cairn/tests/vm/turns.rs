@@ -11,9 +11,9 @@ use crate::{
 };
 
 #[test]
-fn guests_that_three_others_kept_waiting_are_reported_and_get_a_lane_next_time() -> Result<()> {
+fn guests_that_two_others_kept_waiting_are_reported_and_get_a_lane_next_time() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
-    let (names, hooks) = (["db1", "db2", "db3", "web"], rig.cluster.hooks());
+    let (names, hooks) = (["db1", "db2", "web"], rig.cluster.hooks());
     let lines = format!("guests = '{}/*.qmp'", rig.folder.display());
     let mut guests = Vec::new();
     for name in names {
@@ -23,17 +23,17 @@ fn guests_that_three_others_kept_waiting_are_reported_and_get_a_lane_next_time()
         assert_eq!(run_job(&rig, &format!("{lines}\nskip = {others:?}"))?.0, Some(0));
     }
     fs::write(rig.folder.join("jobs.toml"), rig.sh("grep -v ^skip jobs.toml")?)?;
-    // Stops a run while its first three guests are held, and returns those.
+    // Stops a run while its first two guests are held, and returns those.
     let stopped_run = || {
         hooks.arm_for_all(HELD)?;
         let mut command = rig.host.command(&["run", "--jobs=jobs.toml", "--state-dir=state"]);
         let run = Process::start(command.current_dir(&rig.folder))?;
-        let held = wait_for("three guests to be held", || {
+        let held = wait_for("two guests to be held", || {
             let mut held = Vec::new();
             for (name, guest) in names.into_iter().zip(&guests) {
                 held.extend((!guest.is_released()?).then_some(name));
             }
-            Ok((held.len() == 3).then_some(held))
+            Ok((held.len() == 2).then_some(held))
         });
         signal(run.pid(), Signal::TERM);
         // Until the hook is released, only the signal can make the run let go of them.
@@ -49,7 +49,7 @@ fn guests_that_three_others_kept_waiting_are_reported_and_get_a_lane_next_time()
     };
     let is_reported =
         || anyhow::Ok(rig.host.json(&["job", "list", "--troubled"])?.to_string().contains("list-of-guests"));
-    assert_eq!(stopped_run()?, ["db1", "db2", "db3"]);
+    assert_eq!(stopped_run()?, ["db1", "db2"]);
     assert!(is_reported()?);
     assert!(stopped_run()?.contains(&"web"));
     assert_eq!((run_job(&rig, &lines)?.0, is_reported()?), (Some(0), false));

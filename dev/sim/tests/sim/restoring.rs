@@ -213,7 +213,7 @@ fn a_long_read_borrows_memory_for_more_packs_only_while_the_nodes_are_late_and_t
         let aged = Vec::from_iter((0..270).map(|at| &chunks[at % 30 * 9 + at / 30]));
         for order in [&in_order, &aged] {
             let [on_their_way, borrowed] = read_all(cluster, &host, Some(FAR), order).await?;
-            assert!((63..=99).contains(&on_their_way) && borrowed == SPARE_MIB, "{on_their_way}, {borrowed}");
+            assert!((36..=67).contains(&on_their_way) && borrowed == SPARE_MIB, "{on_their_way}, {borrowed}");
         }
         let slow = Link { bytes_per_second: 1 << 20, ..FAR };
         for link in [Some(slow), None] {

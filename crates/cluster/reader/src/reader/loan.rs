@@ -10,25 +10,28 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// An idle spinning disk answers sooner. Later answers mean a slow link, on which more reads would only delay the first.
 const WORTH_A_LOAN: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(4);
+/// A byte that is on its way takes up to this many, by the peaks that were measured.
+const COST_PER_BYTE: usize = 2;
 
 /// What a read has taken from the process's spare memory. It keeps that until it ends.
 pub struct Loan {
     spare: Arc<Semaphore>,
     taken: Claim,
-    /// A permit for each of those bytes that isn't in use.
+    /// A permit for each byte that it may have on its way for that, and hasn't.
     pub free: Arc<Semaphore>,
 }
 
 impl Loan {
     pub fn new(env: &Env) -> Self {
-        let (spare, _) = env.spare_memory();
+        // A host with one core may have little more memory than a read's own.
+        let spare = if env.cores() > 1 { env.spare_memory().0 } else { Semaphore::new(0).into() };
         Self { taken: Claim::on(spare.clone()), spare, free: Semaphore::new(0).into() }
     }
 
     /// Notes a visit that the read has had to wait for. It returns by how much the loan has grown.
     pub fn note_awaited(&mut self, bytes: usize, took: Duration) -> usize {
-        let more = (2 * bytes).min(self.spare.available_permits());
-        if !WORTH_A_LOAN.contains(&took) || !self.taken.resize(self.taken.bytes() + more) {
+        let more = (2 * bytes).min(self.spare.available_permits() / COST_PER_BYTE);
+        if !WORTH_A_LOAN.contains(&took) || !self.taken.resize(self.taken.bytes() + more * COST_PER_BYTE) {
             return 0;
         }
         self.free.add_permits(more);

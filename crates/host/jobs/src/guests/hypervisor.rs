@@ -21,7 +21,7 @@ use jiff::Timestamp;
 use super::{
     GuestOutcome, Guests, Holding,
     disks::Duty,
-    lanes::{AT_ONCE, Lanes},
+    lanes::{AT_ONCE, Lanes, READING},
     listing::list,
     queue::Standing,
 };
@@ -32,9 +32,6 @@ use crate::{
     shares::{Note, end_of_share, side_by_side},
     stop_at, unlisted,
 };
-
-/// More guests than a host's two cores must wait for each other.
-const MOST_UNHURRIED: usize = 2;
 
 /// One run of the job.
 struct Window<'a> {
@@ -90,9 +87,7 @@ impl Runner<'_> {
         let spare = self.connection.ledger().ok().map(|ledger| ledger.env().spare_memory());
         let lanes = Lanes::new(found.len(), given.limit_upload.is_some(), spare);
         let options = Options {
-            limit_upload: given
-                .limit_upload
-                .map(|all| all.div_ceil(found.len().clamp(1, lanes.reading) as u64)),
+            limit_upload: given.limit_upload.map(|all| all.div_ceil(found.len().clamp(1, READING) as u64)),
             // Their lines of progress would overwrite each other.
             verbosity: if given.verbosity == Verbosity::Normal { Verbosity::Quiet } else { given.verbosity },
             ..given
@@ -152,13 +147,12 @@ impl Window<'_> {
         // A job without time to spare would never come to the checks.
         let checks_later = !each.options.dry_run && each.options.share_ends.is_none_or(|end| end > now());
         let duty = self.enter(if checks_later { Errand::SaveFirst } else { Errand::Save }).await;
-        let (began, waiting) =
-            (now(), self.needs.get(self.lanes.reading.max(number + 1)..).unwrap_or_default());
-        let need = side_by_side(waiting, self.lanes.reading);
+        let (began, waiting) = (now(), self.needs.get(READING.max(number + 1)..).unwrap_or_default());
+        let need = side_by_side(waiting, READING);
         each.options.share_ends = each.options.share_ends.and_then(|end| end_of_share(end, [(need, end)]));
         let (record, clock) = (self.notes[number].read(), Instant::now());
         let (standing, time) = (record.standing, cairn_core::Timestamp(began.as_millisecond().max(0) as u64));
-        if number < self.lanes.reading {
+        if number < READING {
             // This stands if the run is killed.
             self.notes[number].write(&record.clone().with(standing.after_failure(time, true, true)));
         }
@@ -182,7 +176,7 @@ impl Window<'_> {
             let (note, took_most) = (&self.notes[turn.number], turn.took * 2 > all_took);
             note.write(&note.read().with(turn.standing.after_failure(
                 turn.began,
-                turn.number < self.lanes.reading,
+                turn.number < READING,
                 took_most,
             )));
         }
@@ -244,7 +238,7 @@ impl Window<'_> {
     async fn enter(&self, errand: Errand) -> Arc<Duty> {
         let duty = Duty {
             errand,
-            is_hurried: self.found.len() > MOST_UNHURRIED,
+            is_hurried: self.found.len() > READING,
             tab: self.tab.clone(),
             lane: self.lanes.lane(),
             ..Duty::default()

@@ -5,17 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A QEMU serves lone blocks about as fast as one core takes them, and none while its guest is being held or released. So it
-/// takes three to keep a host's two cores busy. More would pass its 256 MiB. See `journal/three-lanes.md`.
-pub const READING: usize = 3;
-/// Under a limit on uploads, each lane has a fixed share of that, and the cores have time to spare.
-pub const READING_UNDER_LIMIT: usize = 2;
+/// One guest reads while the other waits for its agent or its QEMU. A third would pass a host's 256 MiB; see `journal/three-lanes.md`.
+pub const READING: usize = 2;
 /// With those that only await their commits, each of which has a keeper and little else.
 pub const AT_ONCE: usize = 8;
 
 pub struct Lanes {
-    /// The most guests that read at once.
-    pub reading: usize,
     /// The first is for the guests that have chunks in memory, and the second for those of them that read.
     rooms: [Arc<Semaphore>; 2],
     /// Several guests at once take the memory that a lone backup may borrow.
@@ -31,10 +26,8 @@ impl Lanes {
     pub fn new(guests: usize, is_limited: bool, spare_memory: Option<(Arc<Semaphore>, usize)>) -> Self {
         let take_all =
             |(free, bytes): (Arc<Semaphore>, usize)| free.try_acquire_many_owned(bytes as u32).ok();
-        let (reading, sending) = if is_limited { (READING_UNDER_LIMIT, 0) } else { (READING, 1) };
         Self {
-            reading,
-            rooms: [reading + sending, reading].map(|count| Semaphore::new(count).into()),
+            rooms: [READING + usize::from(!is_limited), READING].map(|count| Semaphore::new(count).into()),
             _spare_memory: spare_memory.filter(|_| guests > 1).and_then(take_all),
         }
     }

@@ -37,19 +37,16 @@ pub fn arrange<T>(guests: &mut [T], look: impl Fn(&T) -> (Option<Timestamp>, Sta
 
 #[cfg(test)]
 mod tests {
-    use super::{
-        super::lanes::{READING, READING_UNDER_LIMIT},
-        *,
-    };
+    use super::{super::lanes::READING, *};
 
     const WINDOW: u64 = 100;
 
     /// How often each guest is saved in 20 nights, if each needs so much of the window. The last is new.
-    fn saves(needs: &[u64], reading: usize) -> Vec<u32> {
+    fn saves(needs: &[u64]) -> Vec<u32> {
         let mut guests = vec![(Some(Timestamp(0)), Standing::default(), 0); needs.len()];
         guests[needs.len() - 1] = (None, Standing { found: Some(Timestamp(1)), overran: None }, 0);
         for start in (1..=20).map(|night| night * 1000) {
-            let (mut order, mut lanes) = (Vec::from_iter(0..needs.len()), vec![0; reading]);
+            let (mut order, mut lanes) = (Vec::from_iter(0..needs.len()), [0; READING]);
             arrange(&mut order, |&guest| (guests[guest].0, guests[guest].1));
             for (number, guest) in order.into_iter().enumerate() {
                 let lane = lanes.iter_mut().min().unwrap();
@@ -59,7 +56,7 @@ mod tests {
                 if began + needs[guest] <= WINDOW {
                     (*last_saved, *standing, *count) = (Some(time), Standing::default(), *count + 1);
                 } else {
-                    *standing = standing.after_failure(time, number < reading, (*lane - began) * 2 > WINDOW);
+                    *standing = standing.after_failure(time, number < READING, (*lane - began) * 2 > WINDOW);
                 }
             }
         }
@@ -68,19 +65,14 @@ mod tests {
 
     #[test]
     fn guests_that_never_fit_cost_the_others_one_night() {
-        assert_eq!(saves(&[500, 500, 1, 1, 1], READING_UNDER_LIMIT), [0, 0, 19, 19, 19]);
-        assert_eq!(saves(&[500, 500, 500, 1, 1, 1], READING), [0, 0, 0, 19, 19, 19]);
+        assert_eq!(saves(&[500, 500, 1, 1, 1]), [0, 0, 19, 19, 19]);
     }
 
     #[test]
     fn each_guest_that_fits_the_window_is_saved_again_and_again_however_full_that_is() {
         for needs in [&[40; 9][..], &[500, 500, 99, 30, 30, 30, 30], &[90, 90, 90, 90, 5, 5]] {
-            for saves in [READING_UNDER_LIMIT, READING].map(|reading| saves(needs, reading)) {
-                assert!(
-                    needs.iter().zip(&saves).all(|(&need, &count)| need > WINDOW || count >= 3),
-                    "{saves:?}"
-                );
-            }
+            let saves = saves(needs);
+            assert!(needs.iter().zip(&saves).all(|(&need, &count)| need > WINDOW || count >= 3), "{saves:?}");
         }
     }
 }
