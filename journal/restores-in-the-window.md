@@ -60,7 +60,7 @@ The new code is a development build, and the old an optimised one unless a row s
 The images' gain is nearly all the first change's. The second to fifth were measured only together: `latest` with a path of 26 levels takes 1 question and 2 reads, where it took 58 of each.
 Once under way, the gigabyte came at about 140 MB a second. That projects to 36 s for 5 GB, and to just under five minutes for 40 GB that don't compress.
 
-**A loan costs about twice its size.** The image's peak rose from 116 to 237 MiB on two cores, and from 199 to 249 on five, in a build whose own pages take about 25 MiB more than a release's.
+**A loan costs about twice its size,** and has since been [halved](bugs/speed-work-passed-its-limits.md). The image's peak rose from 116 to 237 MiB on two cores, and from 199 to 249 on five, in a build whose own pages take about 25 MiB more than a release's.
 We guess that the arena keeps the replies' buffers while the heap keeps the chunks' copies. Under a limit, a process lends only half of what it can spare.
 
 A node on two cores had 600 lookups of 200 ids under way (`cairn-lab index load`), while `cairn ls` logged its calls. Each row is three runs, and the first is six.

@@ -1,5 +1,8 @@
 # Three guests at a time
 
+**The third lane was taken out again,** since it [passed the limits](bugs/speed-work-passed-its-limits.md) on memory and scratch space. Commit `348ce57b` has it. The shared tab and the short slices stay.
+It can return once all lanes share one window of uploads, and a guest without scratch space waits.
+
 ## The problem
 
 A job of 200 guests [took 274 s](where-the-windows-time-goes.md#on-an-idle-machine) for 420 processor seconds, so its two cores were idle for a quarter of the time. The bug fixes since had cost no processor time that showed:

@@ -29,3 +29,11 @@ In `an_interrupt_while_the_old_files_are_discarded_comes_too_late`, the signal h
 - The control of `queued-job-loses-its-place` needs the job not to stall for three seconds, which is when a kept place lapses.
 
 **Rejected.** More tries don't help, since a race that load decides is lost every time. A hook at the start of the pass was too early for `unmount-is-misjudged`, whose other folder must change after it has been read.
+
+## Three more
+
+| How it showed | Cause | Now |
+|---|---|---|
+| The seals' guest booted into emergency mode | An encrypted volume appeared after 94 s. The kernel's option that should have given devices 600 s is unknown to systemd 252 | The agent writes `DefaultDeviceTimeoutSec` |
+| `kills_damage_and_full_disks_at_any_step_lose_nothing` met two full disks where it wants three | `strace` counts each thread's calls, so the sharing of work decides whether a fault fires | The same 30 seeds run, and then more until each fault has fired often enough |
+| Scripts that fake the time collided | libfaketime names its semaphores by process ids, which are the same in each script's namespace | Each script has its own `/dev/shm` |

@@ -175,12 +175,13 @@ fn stir(dice: &mut Dice, top: &Path, folders: &[&str]) -> Result<()> {
 /// Set `CAIRN_SEEDS` to run more.
 #[test]
 fn kills_damage_and_full_disks_at_any_step_lose_nothing() -> Result<()> {
+    const ROUNDS: u64 = 5;
     let scene = Scene::new()?;
     let seeds = std::env::var("CAIRN_SEEDS").map_or(Ok(30), |seeds| seeds.parse())?;
     let top_of = |seed: u64| scene.source.join(seed.to_string());
     scene.write("thesis", &cairn_lab::fleet::noise(0, 1 << 20))?;
     scene.back_up()?;
-    for seed in 0..seeds {
+    for seed in 0..ROUNDS * seeds {
         let mut dice = Dice(seed);
         stir(&mut dice, &top_of(seed), &["", "m", "m/n", "y"])?;
         fs::copy(
@@ -193,21 +194,26 @@ fn kills_damage_and_full_disks_at_any_step_lose_nothing() -> Result<()> {
         "dd if=/dev/zero of=$(find . -name '*.volume' -size +900k) bs=64k seek=8 count=1 conv=notrunc,fsync";
     Process::run(Command::new("sh").args(["-ec", damage]).current_dir(scene.cluster.path("cluster")))?
         .ok()?;
-    let try_lane = |lane| {
+    let try_lane = |first: u64, lane: u64| {
         let try_one =
             |seed| try_seed(&scene, &id, &top_of(seed), Dice(!seed)).with_context(|| format!("seed {seed}"));
-        (lane..seeds).step_by(LANES).map(try_one).collect::<Result<Vec<_>>>()
+        (first + lane..first + seeds).step_by(LANES).map(try_one).collect::<Result<Vec<_>>>()
     };
-    let seen = std::thread::scope(|scope| {
-        let lanes = Vec::from_iter((0..LANES as u64).map(|lane| scope.spawn(move || try_lane(lane))));
-        lanes.into_iter().map(|lane| lane.join().expect("no seed panics")).collect::<Result<Vec<_>>>()
-    })?;
-    let counts = [0, 1, 2].map(|fault| seen.iter().flatten().filter(|seen| seen[fault]).count() as u64);
-    ensure!(
-        counts.iter().all(|&count| count >= seeds / 10),
-        "too few kills, full disks or damaged files: {counts:?}"
-    );
-    Ok(())
+    // Whether a thread comes to the call that is to fail depends on its share of the work. So more seeds follow until enough have.
+    let mut counts = [0; 3];
+    for first in (0..ROUNDS).map(|round| round * seeds) {
+        let seen = std::thread::scope(|scope| {
+            let lanes =
+                Vec::from_iter((0..LANES as u64).map(|lane| scope.spawn(move || try_lane(first, lane))));
+            lanes.into_iter().map(|lane| lane.join().expect("no seed panics")).collect::<Result<Vec<_>>>()
+        })?;
+        counts = [0, 1, 2]
+            .map(|fault| counts[fault] + seen.iter().flatten().filter(|it| it[fault]).count() as u64);
+        if counts.iter().all(|&count| count >= seeds / 10) {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("too few kills, full disks or damaged files: {counts:?}")
 }
 
 /// Returns whether a kill left files aside, whether the disk was full, and whether the restore met damage.
