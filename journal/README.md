@@ -46,7 +46,8 @@ An entry describes the code at the time that it was written. [The manual](../doc
 - [Scaling out](scaling-out.md)
 - [What 1,000 nodes would need](a-thousand-nodes.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
-- [The figures of 0.7.0](figures-of-0.7.0.md)
+- [The figures of 0.8.0](figures-of-0.8.0.md)
+- [The figures of a draft after 0.7.0](figures-of-0.7.0.md)
 - [Figures of 0.4.0 and 0.5.0](figures-of-0.5.0.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Speed work that was set aside](speed-work-set-aside.md)
