@@ -49,6 +49,8 @@ Every restore was compared with its source. Cairn's one node shared the four cor
 
 ## Guests
 
+This build read three guests at a time, and lent restores twice the memory. [Both were cut back afterwards](bugs/speed-work-passed-its-limits.md).
+
 Each job read 3.2 GB of changes. The first run of 0.7.0 compared four guests with their disks, and the other five runs all 16. All were equal.
 
 | | 0.7.0 | 0.8.0 |
