@@ -88,7 +88,7 @@ The guests that were restored had 0.5 GB of their first backups in the first col
 
 **These are fewer runs than the three of each that the method asks for,** since a window with its comparison took 9 to 13 minutes. The final code ran once, and not with a frozen rack.
 
-- **A silent rack no longer breaks the cluster.** No election came until the voters' seats moved, after two minutes. No plain first window ran on these machines, so the ratio to one isn't known. Against the 180 s of the other machines it is under 1.2.
+- **A silent rack no longer breaks the cluster.** The first election came after 137 s, which fits the moving of a silent voter's seat. No plain first window ran on these machines, so the ratio to one isn't known. Against the 180 s of the other machines it is under 1.2.
 - **Restores are three times as quick,** and the slowest account four times. They aren't yet as quick as 0.6.0's, whose backups left the nodes half idle.
 - **The window itself gained nothing that these runs can show.** Its last host was the largest hypervisor in the four later windows, and that one's time followed what its machine lost to its own host.
 
@@ -100,6 +100,6 @@ The window takes 5 to 7 times its limit, where the aim is twice.
    Two fifths of the job is compressing and expanding again as a check. [Letting QEMU gather the lone blocks](three-lanes.md#not-built-letting-qemu-gather-the-blocks) is the largest gain that is known. At 2.0 to 3.0 s a guest, 200 guests are projected at 7 to 10 minutes on these machines.
 2. **A guest waits for its own lookups and uploads,** for 29% of a hypervisor's time. A third lane hid a part of that, but not within 256 MiB. Lanes that share one window of memory could.
 3. **The nodes' heads** are 87% busy while the servers upload, and take in 47% of their sequential rate. A rebuild and collection run beside them. So the servers' 54 s can't fall much without fewer seeks.
-4. **Uneven machines.** Up to a fifth of the last hypervisor's time was stolen, and a host's work can't move to another.
+4. **Uneven machines.** Up to a quarter of the last hypervisor's time was stolen, and a host's work can't move to another.
 
 The target's guard on restores, of 5 GB in a minute and 40 GB in five, wasn't run. At the 54 MB a second of the median guest here, 40 GB would take 12 minutes if the whole restore met the window's peak.
