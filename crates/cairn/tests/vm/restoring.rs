@@ -96,8 +96,10 @@ fn a_shared_disk_stays_raw() -> Result<()> {
 fn a_disk_that_comes_back_in_the_clear_is_named() -> Result<()> {
     let Some(rig) = Rig::start()? else { return Ok(()) };
     rig.image("plain.raw")?;
-    rig.sh("qemu-img create -q -f qcow2 --object secret,id=s,data=dummy \
-        -o encrypt.format=luks,encrypt.key-secret=s,encrypt.iter-time=10 locked.qcow2 8M")?;
+    // QEMU times its key derivation, and gives up if the kernel has counted no processor time for that.
+    rig.sh("until qemu-img create -q -f qcow2 --object secret,id=s,data=dummy \
+        -o encrypt.format=luks,encrypt.key-secret=s,encrypt.iter-time=10 locked.qcow2 8M 2>said; \
+        do grep -q 'accurate CPU usage' said || { cat said >&2; exit 1; }; done")?;
     let options = [
         "-object",
         "secret,id=s,data=dummy",
